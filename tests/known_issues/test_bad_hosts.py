@@ -1,0 +1,74 @@
+"""A placement that has failed is not repeated while an untried host is free."""
+
+import pytest
+from msgspec import structs
+
+from ebbtide.cloud.hosts.messages import host_of
+from ebbtide.protocol.control import Broken
+from tests.control.standins import StandInAgent
+from tests.control.test_own_hosts import Rack
+from tests.control.test_queue import ask, runs
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="launches ignore what jobs have found")
+
+
+class Faulty(Rack):
+    """The `bad` hosts refuse every task, or break every attempt without a name, or have every move to them declined."""
+
+    def __init__(self, fault, bad, **sizes):
+        super().__init__(**sizes)
+        self.fault, self.bad = fault, set(bad)
+
+    def _advance(self):
+        for job in self.core.active.values():
+            on_bad = {n: task.machine for n, task in job.tasks.by_number.items() if host_of(task.machine) in self.bad}
+            for number, machine in on_bad.items() if self.fault == "refuses" else ():
+                if (agent := self.agents.get(machine)) and (job.full_id, number) in agent.tasks:
+                    agent.store_use, agent.changed = {"pid": 0}, True
+                    agent.ended[job.full_id, number] = "no space left", "machine"
+            if coordinator := self.coordinators.get((job.full_id, job.tasks.record.in_charge)):
+                coordinator.decline = "connection refused" if on_bad and self.fault == "declines" else None
+                coordinator.frozen = bool(on_bad) and self.fault == "refuses"
+                if self.fault == "stalls" and on_bad.keys() & set(coordinator.members):
+                    coordinator.broken = Broken("no progress")
+        super()._advance()
+
+    def saves_on_sound_hosts(self, job):
+        return self.status(job).saved and self.hosts_of(job) and self.bad.isdisjoint(self.hosts_of(job))
+
+
+def test_a_job_that_two_hosts_cannot_start_goes_to_a_third():
+    rack = Faulty("refuses", "ab", a=2, b=2, c=2, d=2)
+    job = rack.submit(2)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 120)
+
+
+def test_a_job_that_stalls_on_a_pair_of_hosts_tries_another():
+    rack = Faulty("stalls", "b", a=1, b=1, c=1)
+    job = rack.submit(2, least=2)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 120)
+
+
+def test_a_move_that_one_host_keeps_declining_goes_to_another():
+    rack = Faulty("declines", "b", a=1, b=1, c=1)
+    job = rack.start(1)
+    rack.cordon("a")
+    rack.until(lambda: rack.hosts_of(job) == ["c"], 120)
+
+
+def test_a_saved_job_finds_the_one_free_host_that_computes_as_it_does(monkeypatch):
+    def report(agent, plain=StandInAgent.report):
+        return structs.replace(plain(agent), arithmetic="old" if host_of(agent.machine) == "old" else "new")
+
+    monkeypatch.setattr(StandInAgent, "report", report)
+    rack = Rack(old=1, **dict.fromkeys("abcdefgh", 2))
+    for host in "abcdefgh":
+        rack.cordon(host)
+    job = rack.start(1)
+    rack.until(lambda: rack.status(job).saved)
+    ask(rack, "suspend", job)
+    rack.until(lambda: not rack.taken, 200)
+    for host in "abcdefgh":
+        rack.cordon(host, None)
+    ask(rack, "resume", job)
+    runs(rack, job, 60)
