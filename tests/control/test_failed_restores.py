@@ -1,6 +1,8 @@
 """A job whose ranks cannot be restored tries its older work, and then fails by name. A failed ending keeps its work."""
 
+from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.control import Broken, CopyRef
+from ebbtide.runtime.coordinator.unrecorded import Unrecorded
 
 
 def fail_restores(world, job, unfit):
@@ -61,3 +63,16 @@ def test_a_fast_copy_has_tries_of_its_own(world, monkeypatch):
     record.copy = record.restore_copy = CopyRef(record.restore, ("m-far",))
     assert fail_restores(world, job, {31}) == [31] * 6 + [30]
     assert len(world.noted("copy_lost")) == 1
+
+
+def test_a_failed_ending_brings_the_checkpoint_that_no_controller_had_recorded(world):
+    job, unrecorded = world.start(), Unrecorded()
+    folder = f"jobs/{world.core.jobs[job].full_id}"
+    for iteration in 100, 200, 300:
+        unrecorded.add(CheckpointRef(iteration, 1, f"{folder}/{iteration}", "sum"))
+    unrecorded.add(CheckpointRef(305, 1, f"{folder}/305", "sum", final=True, ending=Ending(3)))
+    world.coordinator(job).offer = unrecorded.offer
+    world.until(lambda: world.status(job).state == "failed")
+    assert (world.status(job).exit_status, world.status(job).saved) == (3, 300)
+    world.commands.resume(world.now, world.key(), job)
+    assert world.core.jobs[job].record.restore.iteration == 300 and world.status(job).exit_status is None

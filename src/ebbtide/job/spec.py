@@ -110,6 +110,12 @@ class CheckpointRef(Struct, frozen=True):
     unused_libraries: tuple[str, ...] = ()  # as in its manifest
     running_s: float | None = None  # for how long its attempt had iterated
     ending: Ending | None = None  # in a program's final checkpoint
+    before: "CheckpointRef | None" = None  # with a failed ending: the last with live ranks, if it was not recorded yet
+
+    @property
+    def has_failed(self) -> bool:
+        """Whether it holds an ending with a status other than 0."""
+        return bool(self.ending and self.ending.status)
 
     @property
     def job(self) -> str:

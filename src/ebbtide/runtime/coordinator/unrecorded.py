@@ -10,6 +10,8 @@ Both get a marker in the checkpoint store, where a controller looks if the coord
 explains why the controller never adopts a checkpoint that is being deleted.
 """
 
+from msgspec import structs
+
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.runtime.actions import WriteMarker
 
@@ -39,6 +41,8 @@ class Unrecorded:
         if ref.final:
             # A final checkpoint neither replaces another nor is replaced, so it is offered at once. The offer that it
             # displaces may have no marker, so this one gets its marker without the usual wait.
+            if ref.has_failed:
+                ref = structs.replace(ref, before=self.newest or self.offer)
             self.offer, self.newest, self._ticks = ref, None, MARKER_AFTER_TICKS
             return self._write_marker(ref, None)
         replaced, self.newest = self.newest, ref

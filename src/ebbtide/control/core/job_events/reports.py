@@ -126,6 +126,8 @@ def record_checkpoint(
     record = job.record
     if not (_is_own(job, ref) and job.work.is_news(ref)):
         return
+    if (before := ref.before) and not before.final and _is_own(job, before) and job.work.is_news(before):
+        _add_checkpoint(job, now, _bounded(before))
     ref = _bounded(ref)
     if ref.final and record.term_began_at is not None and running_s is not None:
         record.finished_at = min(now, record.term_began_at + running_s)
@@ -144,7 +146,7 @@ def record_checkpoint(
 
 def _bounded(ref: CheckpointRef) -> CheckpointRef:
     ending = ref.ending and Ending(ref.ending.status, ref.ending.cause[:_ENDING_CHARS])
-    return structs.replace(ref, ending=ending)
+    return structs.replace(ref, ending=ending, before=None)
 
 
 def _add_checkpoint(job: Job, now: float, ref: CheckpointRef) -> None:
@@ -166,7 +168,7 @@ def record_copy(job: Job, offer: CopyRef) -> None:
     """Takes a fast copy, if it is of this attempt and later than all that the job has."""
     ref, newest = offer.ref, job.work.newest
     is_news = ref.term == job.record.term and (newest is None or ref.iteration > newest.iteration)
-    is_plain = not (ref.final or ref.stopped or ref.ending) and len(str(offer.holders)) <= _HOLDERS_CHARS
+    is_plain = not (ref.final or ref.stopped or ref.ending or ref.before) and len(str(offer.holders)) <= _HOLDERS_CHARS
     if is_news and is_plain and _is_own(job, ref):
         job.record.copy, job.copies.has_new = offer, True
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)
