@@ -4,7 +4,7 @@ import os
 import shutil
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
@@ -58,6 +58,7 @@ class RankFiles:
     first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
+    held: Sequence[str] = ()  # the files that it had open or mapped at its last capture
 
     @property
     def job_folder(self) -> str:
@@ -90,6 +91,9 @@ class RankFiles:
     def before_on_node(self, event: OnNode) -> None:
         with self.lock:
             self.outside.node.before(event)
+
+    def holds(self, paths: list[str]) -> None:
+        self.held = paths
 
     def before(self, event: FileEvent) -> Callable[[int], None] | None:
         path = event.new if isinstance(event, Rename) else event.path

@@ -88,7 +88,10 @@ class _Except:
     def before_on_node(self, event: OnNode) -> None:
         self.watcher.before_on_node(event)
 
-    def before(self, event: FileEvent) -> Callable[[int], None] | None:
+    def holds(self, paths: list[str]) -> None:
+        self.watcher.holds([path for path in paths if not is_within(path, self.folder)])
+
+    def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
         path = event.new if isinstance(event, Rename) else event.path
         return None if is_within(path, self.folder) else self.watcher.before(event)
 

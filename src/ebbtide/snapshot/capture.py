@@ -34,6 +34,7 @@ from ebbtide.snapshot import (
 )
 from ebbtide.snapshot.buffer import Buffer, Memory
 from ebbtide.snapshot.errors import Unfit, Unsavable
+from ebbtide.snapshot.file_calls import tell_held
 from ebbtide.snapshot.head import (
     EndedChild,
     Head,
@@ -146,6 +147,7 @@ class Capture:
             process.descriptors = descriptors
             self._memory(pid, process)
         self._sources.forget_other_removals()
+        tell_held(tree, head)
         tree.may_have_rare_flags = head.has_rare_flags
         try:
             restorable.check(tree, head)

@@ -6,6 +6,7 @@ import os
 import stat
 from collections.abc import Iterator
 from contextlib import suppress
+from functools import partial
 
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_events import (
@@ -21,6 +22,7 @@ from ebbtide.snapshot.file_events import (
     SetAttributes,
     Write,
 )
+from ebbtide.snapshot.head import Head, Named, RegularFile
 from ebbtide.snapshot.path_calls import PATH_CALLS, NamedPath, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
@@ -38,6 +40,8 @@ _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fal
 getdents getdents64 flock fcntl statx"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
+_SOURCES = {"copy_file_range": 0, "sendfile": 1}  # which argument is read from; the next points to its offset
+_PART_BYTES = 1 << 20
 
 CHANGES: dict[str, When] = {
     "open": [[has_any(1, _WRITING)]],
@@ -75,6 +79,14 @@ def tell_maps(tree: Tree) -> None:
                     tree.tell(Write(path, path, 0, END, mapped=True))
 
 
+def tell_held(tree: Tree, head: Head) -> None:
+    """A restore opens these files by their names, so the watcher must see that they are still the same."""
+    sources = [file.state.source for file in head.open_files if isinstance(file.state, RegularFile)]
+    mapped = [mapping.source for process in head.processes for mapping in process.mappings]
+    names = {source.path for source in (*sources, *mapped) if isinstance(source, Named)}
+    tree.tell_held([tree.view.outside(os.fsdecode(name)) for name in names - {file.path for file in head.inputs}])
+
+
 def present_name(tree: Tree, path: str, inode: procfs.Inode) -> str:
     """The kernel shows a file as deleted once the name by which it was opened is gone, though it may have another."""
     return next(iter(tree.links_to(inode)), path) if path.endswith(procfs.DELETED) else path
@@ -99,7 +111,7 @@ def _on_paths(
             if tree.watches_reads:
                 yield Read(path, opened=False)
             if os.path.isfile(path):
-                yield Write(path, path, max(arguments[1], 0), END)
+                yield Write(path, path, max(arguments[1], 0), END, cuts=True)
         case "chmod" | "fchmodat" | "fchmodat2" | "chown" | "lchown" | "fchownat":
             yield SetAttributes(path)
         case "utime" | "utimes" | "futimesat" | "utimensat":
@@ -153,7 +165,7 @@ def _on_open(tree: Tree, path: str, flags: int) -> Iterator[FileEvent]:
     if tree.watches_reads and not flags & (os.O_WRONLY | os.O_TRUNC):
         yield Read(path, opened=not flags & (os.O_PATH | os.O_DIRECTORY))
     if writes and os.path.isfile(path):
-        yield Write(path, path, 0, END if flags & os.O_TRUNC else 0)
+        yield Write(path, path, 0, END if flags & os.O_TRUNC else 0, cuts=bool(flags & os.O_TRUNC))
     elif writes and flags & os.O_CREAT and not os.path.lexists(path):
         yield Create(path, by_open=True)
 
@@ -187,7 +199,27 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     append = "write" in name and bool(flags & os.O_APPEND or (name == "pwritev2" and arguments[5] & _RWF_APPEND))
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path
-    return Write(path, handle, start, min(start + size, END) if size >= 0 else END, append, unlinked, name == "mmap")
+    end = min(start + size, END) if size >= 0 else END
+    cuts = name == "ftruncate" or (name == "fallocate" and start >= status.st_size)
+    data = partial(_written, task, name, arguments, size) if "write" in name or name in _SOURCES else None
+    return Write(path, handle, start, end, append, unlinked, name == "mmap", cuts, data)
+
+
+def _written(task: Task, name: str, arguments: tuple[int, ...], size: int) -> Iterator[bytes]:
+    """The bytes that a call is about to write, in parts."""
+    if name in _SOURCES:
+        descriptor, pointer = as_int(arguments[_SOURCES[name]]), arguments[_SOURCES[name] + 1]
+        at = task.read_words(pointer, 1)[0] if pointer else procfs.position_and_flags(task.tid, descriptor)[0]
+        if os.path.isfile(source := f"/proc/{task.tid}/fd/{descriptor}"):
+            with open(source, "rb") as file:
+                while size > 0 and (part := os.pread(file.fileno(), min(size, _PART_BYTES), at)):
+                    at, size = at + len(part), size - len(part)
+                    yield part
+        return
+    spans = task.read_spans(arguments[1], arguments[2]) if "writev" in name else [(arguments[1], size)]
+    for address, length in spans:
+        for skipped in range(0, length, _PART_BYTES):
+            yield task.read(address + skipped, min(length - skipped, _PART_BYTES))
 
 
 def _on_lock(task: Task, name: str, arguments: tuple[int, ...], path: str) -> Lock | None:

@@ -5,7 +5,7 @@ Only `OnNode` tells of the rank's home, which travels in its image. Nothing does
 An event comes before its call runs, and the call may then fail.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Literal, Protocol
 
 from msgspec import Struct
@@ -62,6 +62,8 @@ class Write(Struct, frozen=True):
     append: bool = False  # by O_APPEND, so that `start` is the file's size
     unlinked: bool = False  # `path` was the file's name, and has been removed
     mapped: bool = False  # by stores into a shared map, from now on
+    cuts: bool = False  # the file ends at `start` afterwards, or has only zeros from there on
+    data: Callable[[], Iterable[bytes]] | None = None  # reads the new bytes during the event, where they can be known
 
 
 class SetAttributes(Struct, frozen=True):
@@ -113,9 +115,13 @@ class FileWatcher(Protocol):
     def before_on_node(self, event: OnNode) -> None:
         """Runs as `before` does."""
 
-    def before(self, event: FileEvent) -> Callable[[int], None] | None:
+    def holds(self, paths: list[str]) -> None:
+        """A capture has found these files open or mapped, and its image will not check them. Runs as `before` does."""
+
+    def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
         """Runs in the rank's tracer thread, while the call waits. In one process, no two of these run at once.
 
         If it raises, the call never runs: the rank is killed, and its `Ending` has the exception.
-        What it returns is called once the call has run, with its result or minus its error number.
+        What it returns is called once the call has run, with its result or minus its error number. That may return
+        another result for the rank.
         """

@@ -7,6 +7,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import TypeVar
 
 from msgspec import Struct
@@ -207,7 +208,15 @@ class Tree:
     def tell(self, event: FileEvent, task: Task | None = None) -> None:
         """Tells the watcher what is about to happen, in the task's present call if there is one."""
         if self.setup.watcher and (after := self._consult(self.setup.watcher.before, event)) and task:
-            task.at_return.append(lambda registers: self._consult(after, registers.result))
+            task.at_return.append(partial(self._tell_result, after))
+
+    def _tell_result(self, after: Callable[[int], int | None], registers: Registers) -> None:
+        if (result := self._consult(after, registers.result)) is not None:
+            registers.result = result
+
+    def tell_held(self, paths: list[str]) -> None:
+        if self.setup.watcher:
+            self._consult(self.setup.watcher.holds, list(filter(self.view.is_watched, paths)))
 
     def tell_on_node(self, event: OnNode) -> None:
         if self.setup.watcher:
