@@ -8,6 +8,8 @@ import os
 import stat
 from pathlib import Path
 
+from msgspec import structs
+
 from ebbtide.directory.first_makers import NOBODY, first_makers_in
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
@@ -36,9 +38,13 @@ class Calls:
             self.late.append(run)
             raise InterruptedError
         try:
-            return run()
-        finally:
-            after and after(0)
+            result = run()
+        except OSError as error:
+            if not after or after(-error.errno) is None:
+                raise
+            return None
+        after and after(result or 0)
+        return result
 
     def _whole(self, name):
         return os.path.realpath(os.path.join(self.cwd, name))
@@ -53,22 +59,23 @@ class Calls:
         if flags & os.O_CREAT and not os.path.lexists(path):
             event = Create(path, by_open=True)
         elif os.path.isfile(path) and flags & os.O_TRUNC:
-            event = Write(path, path, 0, END)
+            event = Write(path, path, 0, END, cuts=True)
         if isinstance(event, Open):
             return os.open(path, flags, 0o644)
         return self._call(event, lambda: os.open(path, flags, 0o644))
 
-    def change(self, descriptor, start, end, run):
+    def change(self, descriptor, start, end, run, data=None):
         path = os.readlink(handle := f"/proc/self/fd/{descriptor}")
         append = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
         event = Write(path.removesuffix(" (deleted)"), handle, start, end, append, path.endswith(" (deleted)"))
+        event = structs.replace(event, cuts=end == END, data=data and (lambda: [data]))
         owner = io.FileIO(descriptor, "w")
-        self._call(event, lambda: (run(), owner.close()))
+        self._call(event, lambda: (run(), owner)[0])
 
     def write(self, name, data, flags=ANEW, at=0):
         descriptor = self.open(name, flags)
         at = os.fstat(descriptor).st_size if flags & os.O_APPEND else at
-        self.change(descriptor, at, at + len(data), lambda: os.pwrite(descriptor, data, at))
+        self.change(descriptor, at, at + len(data), lambda: os.pwrite(descriptor, data, at), data)
 
     def append(self, name, data):
         self.write(name, data, APPEND)
@@ -140,7 +147,7 @@ class Job:
     settles_mkdir = True  # or else every rank is told that it is the first
 
     def __init__(self, top, mode="shared", ranks=3, shipped=None, has_shared=True, **site):
-        self.top, self.size, self._site = top, ranks, {"mode": mode, **site}
+        self.top, self.size, self._site = top, ranks, {"mode": mode, "lease_s": 0.0, **site}
         for folder in ("code", "shared", "store"):
             (top / folder).mkdir(parents=True, exist_ok=True)
         for name, data in (shipped or {}).items():

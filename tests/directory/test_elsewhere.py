@@ -2,7 +2,6 @@
 
 import mmap
 import os
-import time
 
 import pytest
 
@@ -166,15 +165,36 @@ def test_a_worker_that_joins_after_a_rollback_undoes_nothing_of_the_new_attempt(
     assert (home / "latest").is_symlink() and not job.owners[1].stale_files()
 
 
-def test_a_rollback_undoes_late_stores_into_a_map(tmp_path, home):
-    job, saved, path = Job(tmp_path), contents(home), str(home / "table")
-    if after := job.ranks[0].files.before(Write(path, path, 0, END, mapped=True)):
-        after(0)
-    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
-        time.sleep(1.2)  # longer than any call is taken to last
-        memory[0] = 0
+def store_into_a_map(job, path, at):
+    job.ranks[0].files.before(Write(str(path), str(path), 0, END, mapped=True))(0)
+    status = path.stat()
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as memory:
+        memory[at] = 0
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))  # as after a store into a page that is dirty already
+
+
+def test_a_mapped_file_that_has_changed_is_left_alone_until_the_user_puts_its_old_version_back(tmp_path, home):
+    job, saved, table = Job(tmp_path), contents(home), home / "table"
+    for at in range(2):
+        job.save()
+        store_into_a_map(job, table, at)
+    job.restart(back=2)
+    assert table.read_bytes()[:2] == bytes(2)
+    with pytest.raises(CannotKeepFiles, match=r"put '.*table\.job' in its place"):
+        job.ranks[0].read(table)
+    (home / "table.job").rename(table)
     job.restart()
     assert contents(home) == saved and not job.workers[0].stale_files()
+
+
+def test_a_store_into_a_map_is_known_though_the_journal_is_lost(tmp_path, home):
+    job = Job(tmp_path)
+    store_into_a_map(job, home / "table", 0)
+    job.save()
+    store_into_a_map(job, home / "table", 1)
+    remove_tree(tmp_path / "shared/job")
+    job.restart()
+    assert job.workers[0].stale_files() == [str(home / "table")]
 
 
 def test_a_rollback_does_not_turn_a_hard_link_into_a_copy_unsaid(tmp_path, home):

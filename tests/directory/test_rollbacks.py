@@ -1,5 +1,6 @@
 """A job's directory goes back with the job, and the store has each checkpoint's files."""
 
+import fcntl
 import os
 import random
 import subprocess
@@ -53,15 +54,16 @@ def test_the_journal_reaches_back_to_the_older_checkpoint_without_the_store(tmp_
     assert sorted(os.listdir(tmp_path / "shared/job")) == ["2", "elsewhere"]
 
 
-def test_a_zombie_is_stopped_before_it_writes_a_file_that_the_new_attempt_has_taken_over(tmp_path):
+def test_neither_a_zombies_write_nor_its_lock_reaches_the_new_attempt(tmp_path):
     job = Job(tmp_path)
     (zombie := job.ranks[0]).write("dump", b"right")
     job.save()
-    descriptor = zombie.open("dump", os.O_WRONLY)
+    fcntl.flock(descriptor := zombie.open("dump", os.O_WRONLY), fcntl.LOCK_EX)
     job.restart(zombies=True)
-    assert os.fstat(descriptor).st_ino == Path(job.ranks[0].cwd, "dump").stat().st_ino
-    with pytest.raises(Fenced):
-        zombie.change(descriptor, 0, 5, lambda: os.write(descriptor, b"wrong"))
+    with Path(job.ranks[0].cwd, "dump").open() as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.write(descriptor, b"wrong")  # even a call that no fence has stopped
+    os.close(descriptor)
     assert job.ranks[0].read("dump") == b"right"
 
 

@@ -159,6 +159,9 @@ class Obstacle:
     def __init__(self):
         self.reached, self.cleared = threading.Event(), threading.Event()
 
+    def holds(self, paths):
+        self.held = paths
+
     def before(self, event):
         if getattr(event, "restored", False):
             self.reached.set()

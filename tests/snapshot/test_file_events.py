@@ -26,6 +26,9 @@ class Recorder:
     def __init__(self, watches_reads=False):
         self.watches_reads, self.lines = watches_reads, []
 
+    def holds(self, paths):
+        self.held = paths
+
     def before(self, event):
         fields = msgspec.structs.asdict(event)
         paths = [fields[key] for key in ("path", "link_to", "old", "new") if fields.get(key)]
@@ -35,7 +38,11 @@ class Recorder:
             self.lines.append(
                 " ".join(
                     words
-                    + [key for key, value in fields.items() if value is True and key not in ("by_open", "replaces")]
+                    + [
+                        key
+                        for key, value in fields.items()
+                        if value is True and key not in ("by_open", "replaces", "cuts")
+                    ]
                 )
             )
 

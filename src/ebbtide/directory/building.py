@@ -16,7 +16,7 @@ import msgspec
 from msgspec import structs
 
 from ebbtide.directory.errors import Fenced
-from ebbtide.directory.journal import Past, changes_between, pieces_between, read_piece
+from ebbtide.directory.journal import Past, pieces_between
 from ebbtide.directory.saving import checksum_in, checksum_of
 from ebbtide.directory.shipped import Shipped
 from ebbtide.store.blobs import Buffer
@@ -71,32 +71,12 @@ class Restorer:
     """Makes a checkpoint's files from an older attempt's tree and journal, and from the store where those fail."""
 
     def __init__(self, reader: ChunkReader, past: Past | None = None) -> None:
-        self._reader, self._past = reader, None
-        with suppress(OSError, Fenced, msgspec.DecodeError):
-            self._written = changes_between(past.journal, past.since).pieces if past else {}
-            self._past = past
+        self._reader, self._past = reader, past
 
     def fill(self, entry: Entry, path: Path) -> None:
-        if not self._adopt(entry, path):
-            reads = [partial(self._piece, entry, number) for number in pieces_between(0, entry.size)]
-            write_file(entry, path, in_background(reads) if reads[1:] else [read() for read in reads])
-
-    def _adopt(self, entry: Entry, path: Path) -> bool:
-        """Links to the old tree's file, if the fenced journal has no record of it. No old rank can write it then."""
-        if self._past:
-            with suppress(OSError):
-                os.link(self._past.tree / os.fsdecode(entry.path), path, follow_symlinks=False)
-                found = path.lstat()
-                is_alike = (found.st_mode, found.st_size, found.st_mtime_ns) == (
-                    entry.mode,
-                    entry.size,
-                    entry.modified_ns,
-                )
-                sums = (checksum_of(read_piece(path, number)) for number in pieces_between(0, entry.size))
-                if is_alike and found.st_ino not in self._written and b"".join(sums) == entry.checksums:
-                    return True
-            path.unlink(missing_ok=True)
-        return False
+        """The file is always a new one, since a paused rank of the older attempt may hold a lock on its own."""
+        reads = [partial(self._piece, entry, number) for number in pieces_between(0, entry.size)]
+        write_file(entry, path, in_background(reads) if reads[1:] else [read() for read in reads])
 
     def _piece(self, entry: Entry, number: int) -> bytes:
         if self._past:

@@ -1,26 +1,22 @@
-"""Files that a job writes outside its directory. They are the user's, so they are neither stored nor moved.
+"""Files that a job uses outside its directory. They are the user's, so they are neither saved nor moved.
 
 A checkpoint has only each one's *state*: its mode, size and time. A rollback undoes later changes in place, if this
 machine sees the file and only the job has changed it. A file that is not in its state after a rollback or a move is
 *stale*: `status` names it, and the job stops before it reads it.
 
-Each interval of the journal has a folder for each path:
+    announce ──> before_change ──> check_lease ──> the rank's call ──> what `before_change` has returned
 
-    was             the state before the first change
-    piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed
-    by.<worker>     the state after that worker's last call, and whether a call is under way
-    renamed         the file has come from another name, or gone to one
-    foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
-    linked          it has several names
+The first and third may wait for the store, so they are called without the worker's lock.
 """
 
 import fcntl
 import os
 import secrets
 import stat
-import threading
-from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
+import sys
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 
@@ -29,284 +25,358 @@ import xxhash
 from msgspec import Struct, structs
 
 from ebbtide.base.folders import remove_tree
+from ebbtide.base.job_ids import plain_id
 from ebbtide.directory.attempts import FENCED, JOURNAL, taking_over
-from ebbtide.directory.building import set_attributes
-from ebbtide.directory.errors import CannotKeepFiles
-from ebbtide.directory.journal import (
-    decode_entry,
-    fenced_if_missing,
-    flush_file,
-    intervals_in,
-    pieces_between,
-    publish,
-    read_piece,
+from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.directory.evidence import (
+    PAGE_BYTES,
+    Call,
+    Note,
+    appending,
+    digest,
+    is_below_a_link,
+    state_of,
+    sum_after_cut,
+    sums_after_write,
+    sums_at,
 )
-from ebbtide.snapshot.file_events import END
-from ebbtide.snapshot.view import is_direct
+from ebbtide.directory.journal import fenced_if_missing, flush_file, intervals_in, publish
+from ebbtide.directory.notices import Notices
+from ebbtide.directory.putting_back import is_same_version, make_file, put_beside, sync_with_folders
+from ebbtide.directory.records import Record
+from ebbtide.directory.undoing import Undoing, is_locked
+from ebbtide.snapshot import known_files
+from ebbtide.snapshot.file_events import Write
+from ebbtide.snapshot.sources import LARGEST_HASHED_INPUT_BYTES
+from ebbtide.store.removed_files import Point, RemovedFile
 from ebbtide.store.trees import PIECE_BYTES, Entry
 
-_BUSY, _IDLE = b"+", b"-"
-_CALL_NS = 10**9  # a change this soon after a killed rank was last known to be in a call is taken to be that call's
-_RENEW_EVERY_S = 0.2
+_PATIENCE_LEASES = 5  # for a worker of an older attempt to end, if its rank was in the middle of a call
+_STALE, _RENEWED = -1, -2  # in place of a size, in a checkpoint
 
-Point = tuple[int, int]  # an attempt, and an interval of its journal
+After = Callable[[int], None]  # gets the result of the rank's call
 
 
 class Carried(Struct, frozen=True):
     """What a moving rank knows of files elsewhere."""
 
     began_from: Point
-    states: list[Entry]  # of all that the job has written, as the rank's old machine sees them
+    states: list[Entry]  # of all that the job has written or the rank holds, as the rank's old machine sees them
     own: list[bytes]  # those that the rank has written itself
     stale: dict[bytes, bool]
-
-
-def state_of(path: bytes) -> Entry:
-    if _is_below_a_link(path):
-        return Entry(path)
-    try:
-        found = os.lstat(path)
-        if stat.S_ISREG(found.st_mode):
-            return Entry(path, found.st_mode, found.st_size, found.st_mtime_ns, inode=found.st_ino)
-        return Entry(path, found.st_mode, target=os.readlink(path) if stat.S_ISLNK(found.st_mode) else b"")
-    except OSError:
-        return Entry(path)
-
-
-def _is_below_a_link(path: bytes) -> bool:
-    """Paths are recorded with their links resolved, so such a path now leads to another name's file."""
-    folder = os.fsdecode(os.path.dirname(path))
-    return not is_direct(folder, follow=True) and os.path.realpath(folder) != folder  # the first is much faster
-
-
-def _digest(state: Entry) -> bytes:
-    """Leaves out the inode, so that a user can put a copy in the file's place."""
-    return xxhash.xxh3_128_digest(msgspec.msgpack.encode(structs.replace(state, inode=0)))
-
-
-class _Record:
-    """What one interval has of one path."""
-
-    def __init__(self, interval: Path, path: bytes) -> None:
-        self.path, self.folder = path, interval / xxhash.xxh3_128_hexdigest(path)
-
-    def was(self) -> Entry:
-        return decode_entry((self.folder / "was").read_bytes())
-
-    def notes(self) -> dict[Path, bytes]:
-        return {note: note.read_bytes() for note in self.folder.glob("by.*")}
-
-    def explains_the_file(self) -> bool:
-        """Whether the job may have put the file in its present state. Other workers may be writing it meanwhile."""
-        state, notes = state_of(self.path), self.notes().values()
-        is_noted = any(note[:1] != _IDLE or note[1:] == _digest(state) for note in notes)
-        return is_noted or state != state_of(self.path)
-
-    def may_undo(self) -> bool:
-        """Whether this machine finds the file just as the job has left it, or as it was."""
-        state, notes = state_of(self.path), self.notes()
-        busy = [note for note, text in notes.items() if text[:1] == _BUSY]
-        if any(_is_locked(self.folder.parents[2] / note.name) for note in busy):
-            (self.folder / "foreign").touch()  # the worker is only paused, so its rank's call may yet run
-        if (self.folder / "foreign").exists():
-            return False
-        if _digest(state) in (_digest(self.was()), *(text[1:] for text in notes.values())):
-            return True
-        first, lasts = (self.folder / "was").stat().st_mtime_ns, [note.stat().st_mtime_ns for note in busy]
-        return any(not state.mode or first <= os.lstat(self.path).st_ctime_ns < at + _CALL_NS for at in lasts)
-
-    def undo(self) -> bool:
-        """False if there is nothing to undo here. The record then stays, since it may be of another machine's file."""
-        was, state = self.was(), state_of(self.path)
-        if was == state and not any(self.folder.glob("piece.*")):
-            return False
-        if _is_below_a_link(self.path):
-            raise NotADirectoryError(self.path)
-        (self.folder / "by.undo").write_bytes(_BUSY)
-        self._put_back(was, state)
-        return True
-
-    def _put_back(self, was: Entry, state: Entry) -> None:
-        path = Path(os.fsdecode(self.path))
-        is_same_file = (stat.S_IFMT(was.mode), was.target, was.inode) == (
-            stat.S_IFMT(state.mode),
-            state.target,
-            state.inode,
-        )
-        is_whole = all((self.folder / f"piece.{number}").exists() for number in pieces_between(0, was.size))
-        if state.mode and is_whole and not is_same_file:
-            path.rmdir() if stat.S_ISDIR(state.mode) else path.unlink()
-        if stat.S_ISDIR(was.mode):
-            path.mkdir(parents=True, exist_ok=True)
-            path.chmod(stat.S_IMODE(was.mode))
-        elif was.mode:
-            path.parent.mkdir(parents=True, exist_ok=True)
-        if stat.S_ISLNK(was.mode) and not is_same_file:
-            os.symlink(was.target, path)
-        if stat.S_ISREG(was.mode):
-            with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-                for piece in self.folder.glob("piece.*"):
-                    (self.folder / "by.undo").touch()  # so that the next attempt can finish an undo that is cut short
-                    file.seek(int(piece.suffix[1:]) * PIECE_BYTES)
-                    file.write(piece.read_bytes())
-                file.truncate(was.size)
-            set_attributes(was, path)
+    ceded: set[bytes] = set()
+    renewed: set[bytes] = set()
 
 
 class Elsewhere:
-    """One worker's part. `on_first_change` gets a file's state before this worker first changes it."""
+    """One worker's part."""
 
-    def __init__(self, parent: Path, attempt: int, began_from: Point, on_first_change: Callable[[Entry], None]) -> None:
-        """Undoes what older attempts did from `began_from` on."""
-        self._began_from, self._on_first_change = began_from, on_first_change
-        self._journal, self._note = parent / str(attempt) / JOURNAL, f"by.{secrets.token_hex(8)}"
+    def __init__(self, parent: Path, is_shared: bool, notices: Notices, began_from: Point, is_founder: bool) -> None:
+        """Undoes what older attempts did from `began_from` on. A founder is a worker with which the attempt begins."""
+        self._began_from, self._notices, self._is_shared = began_from, notices, is_shared
+        self.journal, self._worker = parent / str(notices.attempt) / JOURNAL, secrets.token_hex(8)
         self.stale: dict[bytes, bool] = {}  # with whether the job may still append to the file, or write it anew
+        self._ceded: set[bytes] = set()  # folders that the job has yet to make again, but that hold others' files
+        self._renewed: set[bytes] = set()  # they were stale, and have been written anew
+        self._beside: dict[bytes, bytes] = {}  # where the old version of a stale file has been put
         self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
+        self._held: dict[int, list[Entry]] = {}  # by rank, those that it had open or mapped when it was last captured
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
-        self._left: dict[bytes, Entry] = {}  # the state in which this worker has left each path in this interval
+        self._made: set[bytes] = set()  # all that is in these files has come from the job
+        self._notes: dict[bytes, Note] = {}  # of this interval
+        self._mapped: set[bytes] = set()  # in this interval
         self._unflushed: set[bytes] = set()
+        self._unsynced: set[bytes] = set()  # changed in earlier intervals
         self._listed: set[bytes] = set()
-        self._under_way = Counter[bytes]()
-        self._mapped: set[bytes] = set()  # in this interval; such a map counts as a call that is under way
-        self._spent = defaultdict[bytes, list[_Record]](list)  # older attempts' records that leave nothing to undo here
-        with taking_over(parent, attempt) as older:
-            for number in reversed(older):
-                self._undo(parent / str(number) / FENCED, number)
-            self._journal.mkdir(exist_ok=True)
-        # It lists the paths that this worker knows of. The lock on it shows that the worker is alive.
-        self._list = self._journal.with_name(self._note).open("wb", buffering=0)
-        fcntl.flock(self._list, fcntl.LOCK_EX)
-        self._interval = self._journal
+        self._undoing = Undoing(_PATIENCE_LEASES * notices.lease_s)
+        with taking_over(parent, notices.attempt) as older:
+            # Records that are restored from a backup give out the same numbers again.
+            if is_founder and self.journal.exists() and not any(map(is_locked, self.journal.parent.glob("by.*"))):
+                raise Fenced
+            for attempt in reversed(older):
+                fenced = parent / str(attempt) / FENCED
+                for interval in (one for one in reversed(intervals_in(fenced)) if (attempt, one) >= began_from):
+                    self._undoing.undo(fenced / str(interval))
+            self.journal.mkdir(exist_ok=True)
+            # It lists the paths that this worker knows of. The lock on it shows that the worker is alive.
+            self._list = self.journal.with_name(f"by.{self._worker}").open("wb", buffering=0)
+            fcntl.flock(self._list, fcntl.LOCK_EX)
+            self._settle_refused()
+        self._interval = self.journal
         self.turn(0)
-        self._closed = threading.Event()
-        self._renewer = threading.Thread(target=self._renew_notes, name="elsewhere", daemon=True)
 
-    def _undo(self, journal: Path, attempt: int) -> None:
-        for interval in (one for one in reversed(intervals_in(journal)) if (attempt, one) >= self._began_from):
-            paths = [decode_entry(was.read_bytes()).path for was in journal.glob(f"{interval}/*/was")]
-            records = [_Record(journal / str(interval), path) for path in sorted(paths)]
-            renamed = [record for record in records if (record.folder / "renamed").exists()]
-            # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
-            blocked = [] if all(record.may_undo() for record in renamed) else renamed
-            returning = [record for record in renamed if not os.path.lexists(record.path)]
-            for record in _in_order_of_undoing(records):
-                with suppress(OSError):
-                    if record not in blocked and record.may_undo():
-                        self._spent[record.path].append(record)
-                        if record.undo():
-                            self._remove_spent(record.path)
-                        continue
-                blocked = renamed if record in returning else blocked
-                if not stat.S_ISDIR((was := record.was()).mode) or was != state_of(record.path):
-                    self._mark_stale(was, is_plain=not (record.folder / "linked").exists())
+    def _settle_refused(self) -> None:
+        for path, record in sorted(self._undoing.refused.items(), reverse=True):
+            if not record.has("renamed") and self._cede(record.was()):
+                continue
+            self._mark_stale(record.was(), is_plain=not (record.has("linked") or path in self._undoing.unsafe))
+            with suppress(OSError):  # the record stays, and so does the store's copy of a removed file
+                if not record.has("renamed") and (copy := record.offer(plain_id(self._notices.job))):
+                    self._tell_of_copy(path, copy)
+
+    def _cede(self, wanted: Entry) -> bool:
+        """A folder that the job has made is others' once it holds only their files. Its contents are judged first."""
+        is_left = not wanted.mode and stat.S_ISDIR(state_of(wanted.path).mode)
+        with suppress(OSError):
+            if (
+                is_left
+                and os.listdir(wanted.path)
+                and not any(one.startswith(wanted.path + b"/") for one in self.stale)
+            ):
+                self._ceded.add(wanted.path)
+        return wanted.path in self._ceded
+
+    def takes_back(self, path: bytes) -> bool:
+        """Whether this `mkdir` is the first of a ceded folder, and so must succeed as it did before the rollback."""
+        with suppress(FileExistsError), fenced_if_missing():
+            if path in self._ceded:
+                self.journal.with_name(f"made.{xxhash.xxh3_128_hexdigest(path)}").touch(exist_ok=False)
+                return os.path.isdir(path)
+        return False
+
+    def _tell_of_copy(self, path: bytes, copy: bytes) -> None:
+        if self._beside.get(path) != copy:
+            self._beside.setdefault(path, copy)
+            old, new = os.fsdecode(path), os.fsdecode(copy)
+            print(f"ebbtide: {old!r} cannot be put back, so its old version is in {new!r}", file=sys.stderr)
 
     def _mark_stale(self, wanted: Entry, is_plain: bool = True) -> None:
         """A write does what the job means only if the name is, and should be, that of a plain file or of nothing."""
         is_plain &= all(not one.mode or stat.S_ISREG(one.mode) for one in (wanted, state_of(wanted.path)))
         self.stale[wanted.path] = self.stale.get(wanted.path, True) and is_plain and not _has_several_names(wanted.path)
+        self._renewed.discard(wanted.path)
 
-    def _remove_spent(self, path: bytes) -> None:
-        """Once the file changes, the next worker would take such a record for one that has yet to be undone."""
-        for record in self._spent.pop(path):
-            remove_tree(record.folder)
+    def begin(self, saved: list[Entry]) -> None:
+        """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on."""
+        renewed = {state.path for state in saved if state.size == _RENEWED}
+        states = [state for state in saved if state.size >= 0 or state.path not in renewed]
+        known, noticed = {state.path: digest(state) for state in states}, self._notices.since(self._began_from)
+        # The notice of a map has the file's checksum too.
+        states += [state for state in noticed if known.get(state.path) in (None, state.checksums and digest(state))]
+        places = {(state.inode, state.size): state for state in states}  # a file may be renamed before it is removed
+        for (attempt, interval), removed in self._notices.removed_earlier(self._began_from) if states else ():
+            entry, folder = removed.entry, self.journal.parents[1] / str(attempt) / FENCED / str(interval)
+            if not Record(folder, entry.path).undone.exists():
+                self._return(removed, places.get((entry.inode, entry.size), entry))
 
-    def expect(self, states: Iterable[Entry], excuses: Callable[[Entry], bool] = lambda state: False) -> None:
+        def is_excused(state: Entry) -> bool:
+            with suppress(FileNotFoundError):  # other workers' ranks may have started already
+                if digest(Record(self._interval, state.path).was()) == digest(state):
+                    return True
+            return state.path not in known and state.path not in self.stale and self._cede(state)
+
+        self._expect(states, is_excused)
+
+    def _return(self, removed: RemovedFile, place: Entry) -> None:
+        """Gives the user a removed file from the store: in the `place` where the job expects it, or beside that."""
+        entry, maker = removed.entry, self._worker.encode()
+        contents = (part for span in entry.spans for part in self._notices.reader.stream(span))
+        if is_same_version(state_of(place.path), entry):
+            return
+        try:
+            os.makedirs(os.path.dirname(place.path), exist_ok=True)
+            if place is not entry and is_same_version(place, entry) and not os.path.lexists(place.path):
+                make_file(place.path, place, removed.access, contents, maker)
+            else:
+                job = plain_id(self._notices.job)
+                self._tell_of_copy(entry.path, put_beside(job, entry, removed.access, contents, maker))
+        except OSError as error:
+            raise CannotKeepFiles(
+                f"{os.fsdecode(entry.path)!r}, which the job removed after its last save, cannot be put back: {error}. "
+                "`ebbtide result --files` fetches it"
+            ) from None
+
+    def _expect(self, states: list[Entry], excuses: Callable[[Entry], bool]) -> None:
         """The job relies on these states."""
-        for state in sorted(states, key=lambda state: state.path):
-            self._add_to_list(state.path)
-            if stat.S_ISDIR(state.mode) and not _is_below_a_link(state.path):
+        for state in (states := sorted(states, key=lambda state: state.path)):
+            if stat.S_ISDIR(state.mode) and not is_below_a_link(state.path) and not excuses(state):
                 with suppress(OSError):
                     os.makedirs(state.path, stat.S_IMODE(state.mode), exist_ok=True)
-                if stat.S_ISDIR(state_of(state.path).mode):
-                    continue
-            if _digest(state_of(state.path)) != _digest(state) and not excuses(state):
+        for state in reversed(states):
+            if not _is_here(state) and not excuses(state):
                 self._mark_stale(state)
 
     def assign(self, rank: int, paths: Iterable[bytes]) -> None:
         """From now on these files' states are saved with the rank."""
-        self._paths[rank].update(paths)
+        for path in paths:
+            self._paths[rank].add(path)
+            self._add_to_list(path)
+
+    def hold(self, rank: int, paths: Iterable[bytes]) -> None:
+        """Blocks. The rank is being captured with these files open or mapped, so it must find the same ones again."""
+        self._held[rank] = [
+            structs.replace(state if state.path in self._listed else _with_checksum(state), is_only_held=True)
+            for state in map(state_of, paths)
+            if stat.S_ISREG(state.mode)
+        ]
 
     def receive(self, rank: int, carried: Carried) -> None:
         def has_been_written_since(state: Entry) -> bool:
             is_namesake = state.path in self._paths[rank] and state_of(state.path).inode != state.inode
-            return not is_namesake and _Record(self._interval, state.path).explains_the_file()
+            return not is_namesake and Record(self._interval, state.path).explains_the_file(state.inode)
 
         self.assign(rank, carried.own)
-        self.expect(carried.states, has_been_written_since)
-        for path, is_plain in carried.stale.items():
-            self._mark_stale(Entry(path), is_plain)
+        self._ceded |= carried.ceded
+        for path in carried.renewed - self._renewed:
+            self.renew(path)
+        for state in (state for state in carried.states if not state.is_only_held):
+            self._add_to_list(state.path)
+        self._expect(carried.states, has_been_written_since)
+        for path in carried.stale.keys() - self._renewed:
+            self._mark_stale(Entry(path), carried.stale[path])
+
+    def renew(self, path: bytes) -> None:
+        self.stale.pop(path, None)
+        self._renewed.add(path)
 
     def _add_to_list(self, path: bytes) -> None:
         if path not in self._listed:
             self._listed.add(path)
             self._list.write(path + b"\0")
 
-    def before_change(self, rank: int, path: bytes, start: int = 0, end: int = END) -> Callable[[], None]:
-        """By default the whole file is about to go. Returns what to call when the rank's call has run."""
-        record, state = _Record(self._interval, path), state_of(path)
-        if path in self._spent:
-            with taking_over(self._journal.parents[1], int(self._journal.parent.name)):
-                self._remove_spent(path)
-        if not self._renewer.ident:
-            self._renewer.start()
-        if path not in self._was_there:
-            self._on_first_change(state)
-            self._add_to_list(path)
-            self._was_there[path] = bool(state.mode)
-        self._paths[rank].add(path)
-        self._unflushed.add(path)
-        with fenced_if_missing():
-            if path not in self._left:
-                record.folder.mkdir(exist_ok=True)
-                publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
-                if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
-                    (record.folder / "foreign").touch()
-                    (record.folder / "linked").touch()
+    def announce(self, path: bytes, is_removed: bool = False, is_mapped: bool = False) -> None:
+        """Blocks. Tells the store what the journal alone must not be trusted with."""
+        is_newly_mapped = is_mapped and path not in self._mapped
+        if path in self._was_there and not (is_removed or is_newly_mapped):
+            return
+        record, interval = Record(self._interval, path), int(self._interval.name)
+        state = was = state_of(path)
+        with suppress(FileNotFoundError):
             was = record.was()
-            if state != self._left.get(path, was) and not record.explains_the_file():
-                (record.folder / "foreign").touch()
-            for number in pieces_between(start, min(end, was.size, state.size)):
-                if not os.access(path, os.R_OK):
-                    (record.folder / "foreign").touch()
-                elif not (piece := record.folder / f"piece.{number}").exists():
-                    publish(piece, read_piece(os.fsdecode(path), number), durably=True)
-        self._write_note(record, +1)
-        return lambda: self._write_note(record, -1)
+        if is_newly_mapped and was == state and not record.has("mapped"):
+            self._notices.give(interval, structs.replace(was, checksums=_checksum(path)))
+        elif path not in self._was_there:
+            self._notices.give(interval, was)
+        self._was_there.setdefault(path, bool(was.mode))
+        if is_removed and state.size and not _has_several_names(path):
+            is_made = path in self._made or not (was.mode or record.has("renamed"))
+            if not is_made or record.has("foreign") or not (state == was or record.explains_the_file()):
+                self._notices.keep(interval, state)
 
-    def before_stores(self, rank: int, path: bytes) -> None:
-        """The file is mapped, so it may change at any moment for the rest of the interval."""
-        self._mapped.add(path)
-        self.before_change(rank, path)()
+    def check_lease(self) -> None:
+        """Blocks."""
+        self._notices.check_lease(has_other_fence=self._is_shared)
 
-    def note_rename(self, *paths: bytes) -> None:
-        """One file is about to pass from one of these names to the other, or to have both."""
-        for path in paths:
-            (_Record(self._interval, path).folder / "renamed").touch()
-        if self._mapped.intersection(paths):
-            self._mapped.update(paths)
+    def before_change(self, rank: int, path: bytes, call: Call) -> After:
+        """The name is about to be made, removed or replaced, or to get other attributes."""
+        with fenced_if_missing():
+            record, note, old_size = self._open_record(rank, path)
+            if call.makes:
+                self._made.add(path)
+            elif record.was().mode:
+                record.keep_access()
+            if call.leaves:
+                record.keep_pieces(0, old_size)
+                note.is_vague |= bool(call.leaves.size)
+                note.only_appends = False
+            return self._begin_call(record, note, call)
 
-    def _renew_notes(self) -> None:
-        """A note's time tells until when the job may have changed the file."""
-        while not self._closed.wait(_RENEW_EVERY_S):
-            for path in self._mapped.union(self._under_way):
-                with suppress(OSError):  # the interval is new, or has been fenced
-                    os.utime(_Record(self._interval, path).folder / self._note)
+    def before_rename(self, rank: int, old: bytes, new: bytes, is_top: bool, old_gets: Entry | None) -> list[After]:
+        """One file is about to pass from one name to the other. With no `old_gets` it is to have both."""
+        arrives, is_made = structs.replace(state_of(old), path=new), old in self._made
+        afters = [self.before_change(rank, old, Call(old_gets)), self.before_change(rank, new, Call(arrives))]
+        records = Record(self._interval, old), Record(self._interval, new)
+        self._made -= {old, new}
+        self._made.update([new] if is_made else [])
+        with fenced_if_missing():
+            is_mapped = any(record.has("mapped") for record in records)
+            for record in records:
+                record.mark("renamed")
+                if is_mapped:
+                    record.mark("mapped")
+        with suppress(FileNotFoundError, NotADirectoryError):
+            if is_top and old_gets and not old_gets.mode:
+                publish(records[1].folder / f"from.{time.time_ns()}.{os.lstat(old).st_ino}", old)
+        return afters
 
-    def _write_note(self, record: _Record, calls: int) -> None:
-        self._under_way += Counter({record.path: calls})  # which drops a count of 0
-        is_busy = record.path in self._under_way or record.path in self._mapped
-        self._left[record.path] = state = state_of(record.path)
-        with (
-            fenced_if_missing(),
-            open(os.open(record.folder / self._note, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as note,
-        ):
-            note.write((_BUSY if is_busy else _IDLE) + _digest(state))
+    def before_write(self, rank: int, write: Write) -> After:
+        path, end = os.fsencode(write.path), write.start
+        with fenced_if_missing():
+            record, note, old_size = self._open_record(rank, path)
+            first = min(write.start, old_size)
+            record.keep_pieces(first - first % PAGE_BYTES, 0 if write.append else min(write.end, old_size))
+            call, is_foreseen = Call(overwrites=not write.append), write.mapped
+            if write.mapped:
+                self._mapped.add(path)
+                record.mark("mapped")
+            elif write.append:
+                note.appended_from = min(note.appended_from, write.start)
+            elif write.cuts and not write.start:
+                self._made.add(path)
+            note.only_appends &= write.append
+            made = seen = b""
+            with suppress(OSError):  # the file cannot be read, or the call will fail over its buffer
+                if write.append and write.data:
+                    call = appending(write.start, write.data)
+                elif write.data or write.cuts:
+                    with open(write.handle, "rb", buffering=0) as file:
+                        if write.data:
+                            made, end = sums_after_write(file, write.start, write.data)
+                        else:
+                            made = sum_after_cut(file, write.start)
+                        seen, is_foreseen = sums_at(file, write.start, max(end - 1, write.start)), True
+            if made:
+                record.add_sums("made", self._worker, made)
+            finish = self._begin_call(record, note, call)
+
+        def after(result: int) -> None:
+            if write.append:
+                note.appended_bytes += max(result, 0)
+            elif result >= 0 and not (is_foreseen and (not write.data or result == end - write.start)):
+                note.is_vague = True
+            elif made:
+                with suppress(FileNotFoundError, PermissionError), open(write.handle, "rb", buffering=0) as file:
+                    record.add_sums("seen", self._worker, seen + sums_at(file, write.start, max(end - 1, write.start)))
+            finish(result)
+
+        return after
+
+    def _open_record(self, rank: int, path: bytes) -> tuple[Record, Note, int]:
+        """Also returns how many of the file's bytes may still be those that the interval began with."""
+        record, state = Record(self._interval, path), state_of(path)
+        if self._undoing.has_records_of(path):
+            with taking_over(self.journal.parents[1], self._notices.attempt):
+                self._undoing.retire(path)
+        self.assign(rank, [path])
+        self._unflushed.add(path)
+        if path not in self._notes:
+            record.folder.mkdir(exist_ok=True)
+            publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
+            if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
+                record.mark("foreign")
+                record.mark("linked")
+        was = record.was()
+        note = self._notes.setdefault(path, Note(state=was))
+        if state != note.state and not record.explains_the_file():
+            record.mark("foreign")
+        note.see(state)
+        return record, note, min(was.size, state.size)
+
+    def _begin_call(self, record: Record, note: Note, call: Call) -> After:
+        def finish(result: int) -> None:
+            note.calls.remove(call)
+            state = state_of(record.path)
+            if result >= 0 or not (call.makes or call.leaves):  # or else whatever has the name now is another's
+                note.see(state)
+            note.is_vague |= bool(call.makes and call.overwrites and state.size)
+            note.was_overtaken |= bool(call.appends) and state.size != size + max(result, 0)
+            with fenced_if_missing():
+                record.write_note(self._worker, note)
+
+        size = note.state.size if note.state else 0
+        note.has_overlapped |= bool(note.calls)
+        note.calls.append(call)
+        record.write_note(self._worker, note)
+        return finish
 
     def before_read(self, path: bytes) -> None:
         if path in self.stale:
+            copy = self._beside.get(path)
             raise CannotKeepFiles(
                 f"the job needs {os.fsdecode(path)!r}, which lies outside its directory and could not follow a move or "
-                "a rollback. Write it in the working directory, or in TMPDIR"
+                "a rollback. "
+                + (f"If nothing in it is others' work, put {os.fsdecode(copy)!r} in its place. " if copy else "")
+                + "Write it in the working directory, or in TMPDIR"
             )
 
     def before_folder_goes(self, path: bytes) -> None:
@@ -319,73 +389,88 @@ class Elsewhere:
         while self._unflushed:
             flush_file(os.fsdecode(self._unflushed.pop()))
 
+    def sync(self, is_moving: bool = False) -> None:
+        """Blocks. After a power cut a file could have its new time and its old bytes, and so pass for the saved one."""
+        paths = {self._unsynced.pop() for _ in range(len(self._unsynced))} if not is_moving else self._unsynced.copy()
+        sync_with_folders(paths.union(self._notes.copy() if is_moving else ()))
+
     def turn(self, interval: int) -> None:
-        if self._interval != (folder := self._journal / str(interval)):
+        if self._interval != (folder := self.journal / str(interval)):
             with fenced_if_missing():
                 folder.mkdir(exist_ok=True)
-            self._interval, self._left, self._mapped = folder, {}, set()
+            self._unsynced.update(self._notes)
+            self._interval, self._notes, self._mapped = folder, {}, set()
 
     def states(self) -> list[Entry]:
         """As they were when the present interval began. Other workers' ranks may have run on since then."""
-        states = []
-        for path in sorted(set[bytes]().union(*self._paths.values())):
+        states, changed = [], set[bytes]().union(*self._paths.values())
+        for path in sorted(changed):
             state = state_of(path)
             with suppress(FileNotFoundError):
-                state = _Record(self._interval, path).was()
+                state = Record(self._interval, path).was()
             if state.mode or self._was_there.get(path, True):
                 states.append(state)
             else:  # it was a temporary file
                 del self._was_there[path]
-                for paths in self._paths.values():
+                for paths in (*self._paths.values(), self._made):
                     paths.discard(path)
+        states += {
+            one.path: one for held in list(self._held.values()) for one in held if one.path not in changed
+        }.values()
         # No file is ever in such a state.
-        return states + [Entry(path, 0 if self.stale[path] else stat.S_IFLNK, -1) for path in sorted(self.stale)]
+        states += [Entry(path, 0 if self.stale[path] else stat.S_IFLNK, _STALE) for path in sorted(self.stale)]
+        return states + [Entry(path, 0, _RENEWED) for path in sorted(self._renewed & changed)]
 
     def carried(self, rank: int) -> Carried:
         """The rank may read what any other has written."""
-        paths = {path for one in self._journal.parent.glob("by.*") for path in one.read_bytes().split(b"\0")[:-1]}
-        return Carried(self._began_from, list(map(state_of, paths)), list(self._paths[rank]), dict(self.stale))
+        paths = {path for one in self.journal.parent.glob("by.*") for path in one.read_bytes().split(b"\0")[:-1]}
+        states = [*map(state_of, paths), *(state for state in self._held.get(rank, ()) if state.path not in paths)]
+        own = list(self._paths[rank])
+        return Carried(self._began_from, states, own, dict(self.stale), set(self._ceded), set(self._renewed))
 
     def drop(self, rank: int) -> None:
         self._paths.pop(rank, None)
+        self._held.pop(rank, None)
 
-    def forget_before(self, interval: int) -> None:
-        for number in [number for number in intervals_in(self._journal) if number <= interval][:-1]:
-            remove_tree(self._journal / str(number))
+    def forget_before(self, interval: int) -> int:
+        """Returns the oldest interval that is kept."""
+        *old, kept = [number for number in intervals_in(self.journal) if number <= interval] or [0]
+        for number in old:
+            remove_tree(self.journal / str(number))
+        return kept
 
     def close(self) -> None:
-        self._closed.set()
         self._list.close()
 
 
-def _in_order_of_undoing(records: list[_Record]) -> Iterator[_Record]:
-    """They are sorted by path. Each is undone before the next is chosen.
+def _is_here(wanted: Entry) -> bool:
+    found = state_of(wanted.path)
+    if stat.S_ISDIR(wanted.mode):
+        return stat.S_ISDIR(found.mode)
+    if wanted.is_only_held and wanted.checksums:  # each host may have its own copy of an input
+        return found.size == wanted.size and _with_checksum(found).checksums == wanted.checksums
+    return digest(found) == digest(wanted) and (not wanted.checksums or _checksum(wanted.path) == wanted.checksums)
 
-    What has gone returns first, if its folder is there. Then what is there is put back, contents before their folder.
-    Last come the contents of folders whose places a file or link had taken.
-    """
-    present, waiting = [], []
-    for record in records:
-        if state_of(record.path).mode:
-            present.append(record)
-        elif stat.S_ISDIR(state_of(os.path.dirname(record.path)).mode):
-            yield record
-        else:
-            waiting.append(record)
-    yield from reversed(present)
-    yield from waiting
+
+def _with_checksum(state: Entry) -> Entry:
+    """Of an input, which is hashed only once while its times stay the same."""
+    with suppress(OSError):
+        if stat.S_ISREG(state.mode) and state.size <= LARGEST_HASHED_INPUT_BYTES:
+            found = known_files.sha256(os.fsdecode(state.path), known_files.version(os.stat(state.path)))
+            return structs.replace(state, checksums=bytes.fromhex(found))
+    return state
+
+
+def _checksum(path: bytes) -> bytes:
+    """Of a mapped file, whose times do not show every change."""
+    found = xxhash.xxh3_128()
+    with suppress(OSError), open(path, "rb") as file:
+        while piece := file.read(PIECE_BYTES):
+            found.update(piece)
+    return found.digest()
 
 
 def _has_several_names(path: bytes) -> bool:
     with suppress(OSError):
         return not stat.S_ISDIR((found := os.lstat(path)).st_mode) and found.st_nlink > 1
-    return False
-
-
-def _is_locked(path: Path) -> bool:
-    with open(path, "ab") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
     return False

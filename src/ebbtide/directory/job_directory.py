@@ -25,12 +25,12 @@ from ebbtide.base.cleaners import check_present, make_mark
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.attempts import FENCED, JOURNAL, remove_attempts, taking_over
 from ebbtide.directory.building import Fill, Restorer, build_tree, write_file
-from ebbtide.directory.elsewhere import Carried, Elsewhere, Point
+from ebbtide.directory.elsewhere import Carried, Elsewhere
 from ebbtide.directory.errors import CannotKeepFiles, DiskFull, Fenced, naming_trouble
 from ebbtide.directory.first_makers import FirstMakers
 from ebbtide.directory.journal import Journal, Past, interval_after, iteration_before, pieces_between
 from ebbtide.directory.merging import Parts, merged, parts_of
-from ebbtide.directory.notices import give_notice, noticed
+from ebbtide.directory.notices import LEASE_S, Notices
 from ebbtide.directory.noting import CONSTRUCTING, Noter
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.room import Room, is_filled_by_others
@@ -43,6 +43,7 @@ from ebbtide.snapshot.setup import is_within
 from ebbtide.store.blobs import Blobs, Buffer
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.removed_files import FETCHED_AS, Point, point_of
 from ebbtide.store.trees import ELSEWHERE, SHARED, Entry, SavedTree
 
 Mode = Literal["shared", "private"]
@@ -63,6 +64,7 @@ class Site(Struct, frozen=True, kw_only=True):
     start: str = "."  # the ranks' first working directory, within the bundle
     shipped_at: Path = SHIPPED_AT  # the bundle's place in each tree
     watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
+    lease_s: float = LEASE_S  # see `notices.py`
 
 
 class _Parcel(Struct, frozen=True):
@@ -106,29 +108,29 @@ class JobDirectory:
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
         self.first_makers = FirstMakers()
+        self._notices = Notices(blobs, site.job, site.attempt, site.lease_s)
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree
-        self._interval = 0
+        self._interval = self._stored_interval = 0
         self._trees: dict[int, SavedTree] = {}  # by rank, of the checkpoint that the attempt began from
         self._iteration = -1  # of that checkpoint
         self._ranks: dict[int, RankFiles] = {}
         self._parts: dict[int, Parts] = {}  # by rank
         self._unstored: set[str] = set()  # the trees that the last boundary has yet to read
         self._left: set[str] = set()  # the trees of ranks that have moved away
-        self._inherited: list[Entry] = []  # the checkpoint's files elsewhere, which go with rank 0
+        self._inherited: list[bytes] = []  # what the checkpoint's ranks had changed elsewhere, which goes with rank 0
         self._outside: dict[int, Uses] = {}  # as in `RankFiles`, for the ranks that are yet to be added
 
     def begin(self, trees: Sequence[SavedTree] = (), shares_files: bool = False) -> None:
         """Blocks. Every worker that starts the attempt calls it, with all the checkpoint's trees. Later ones do not."""
         site = self._site
         is_shared = shares_files or site.mode == "shared" or any(tree.rank == SHARED for tree in trees)
-        began_from = max(((tree.attempt, tree.interval) for tree in trees), default=(0, 0))
+        began_from = point_of(trees)
         with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
-            elsewhere = self._open_elsewhere(began_from)
-            self._inherited = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
-            known = {state.path for state in self._inherited}
-            since = noticed(self._blobs, site.job, began_from, site.attempt)
-            elsewhere.expect([*self._inherited, *(state for state in since if state.path not in known)])
+            self._notices.begin()
+            states = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
+            self._open_elsewhere(began_from, is_founder=True).begin(states)
+            self._inherited = [state.path for state in states if not state.is_only_held]
             noted = (uses for tree in trees if tree.rank == ELSEWHERE for uses in decode_uses(tree.uses))
             self._outside = {uses.rank: uses for uses in noted}
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
@@ -153,7 +155,7 @@ class JobDirectory:
                 return self._unpack(rank, memoryview(parcel))
             assert self._elsewhere, "only a rank that has moved can come before `begin`"
             with self._lock:
-                self._elsewhere.assign(rank, (state.path for state in self._inherited if rank == 0))
+                self._elsewhere.assign(rank, self._inherited if rank == 0 else ())
             if self._common:
                 uses = self._parts[rank].uses if rank in self._parts else None
                 return self._watch(rank, self._common, uses, self._iteration)
@@ -193,7 +195,7 @@ class JobDirectory:
                         parts.append(partial(_only_listed, own, self._parts[rank].entries))
             states, outside = self._elsewhere.states() if self._elsewhere else [], encode_uses(self._notes_outside())
             if states or outside:
-                parts.append(partial(_only_listed, structs.replace(empty, rank=ELSEWHERE, uses=outside), states))
+                parts.append(partial(self._list_synced, structs.replace(empty, rank=ELSEWHERE, uses=outside), states))
             self._unstored = {files.job_folder for files in self._ranks.values()}
         return Boundary(iteration + final, attempt, parts, partial(self._on_stored, self._interval))
 
@@ -217,6 +219,15 @@ class JobDirectory:
         """The files outside the job's directory that have not followed a move or a rollback."""
         return [path.decode(errors="replace") for path in sorted(self._elsewhere.stale)] if self._elsewhere else []
 
+    def unsaved_removals(self) -> str:
+        """A sentence for a job that fails, if this worker's ranks have removed a user's file since the last save."""
+        if not (paths := self._notices.removed_here(self._stored_interval)):
+            return ""
+        return (
+            f"Since its last save the job has removed {paths[0]!r}{' and more' if paths[1:] else ''}. "
+            f"`ebbtide resume` puts that back, and `ebbtide result --files` fetches it into {FETCHED_AS}"
+        )
+
     def pack(self, rank: int) -> memoryview:
         """Blocks. What the rank takes to another worker. It stands still, and any `mark` of this boundary has come."""
         files, base, entries, offsets = self._ranks[rank], None, list[Entry](), dict[int, int]()
@@ -239,6 +250,7 @@ class JobDirectory:
                 _check_whole(files.journal)
             elif rank in self._parts:
                 entries = self._parts[rank].entries
+            files.elsewhere.sync(is_moving=True)
             with self._lock:
                 uses, iteration = (encode_uses([files.noter.uses]), files.noter.iteration) if files.noter else (b"", 0)
                 carried, outside = files.elsewhere.carried(rank), encode_uses([files.outside])
@@ -263,8 +275,8 @@ class JobDirectory:
                 journals = [files.journal for rank, files in self._ranks.items() if files.is_private or rank == 0]
             for journal in journals:
                 forget_before(journal.folder, interval_after(keep_from))
-            if self._elsewhere:
-                self._elsewhere.forget_before(interval_after(keep_from))
+            kept = self._elsewhere.forget_before(interval_after(keep_from)) if self._elsewhere else 0
+        self._notices.forget_before(kept)
 
     def close(self) -> None:
         """Blocks. Removes what is this worker's alone. The controller removes a shared tree."""
@@ -276,19 +288,14 @@ class JobDirectory:
         notes = (files.outside for files in self._ranks.values())
         return [uses for uses in notes if uses.node.names or uses.of("spoiled")]
 
-    def _open_elsewhere(self, began_from: Point) -> Elsewhere:
+    def _open_elsewhere(self, began_from: Point, is_founder: bool) -> Elsewhere:
         site = self._site
         if self._elsewhere is None:
-            if site.shared and site.shared.is_visible():
-                folder = site.shared.of_job(site.job) / ELSEWHERE_FOLDER
-                self._elsewhere = Elsewhere(folder, site.attempt, began_from, lambda state: None)
-            else:
-                folder = site.code.with_name(f"{site.code.name}.{ELSEWHERE_FOLDER}")
-                self._elsewhere = Elsewhere(folder, site.attempt, began_from, self._give_notice)
+            shared = site.shared.of_job(site.job) if site.shared and site.shared.is_visible() else None
+            own = site.code.with_name(f"{site.code.name}.{ELSEWHERE_FOLDER}")
+            folder = shared / ELSEWHERE_FOLDER if shared else own
+            self._elsewhere = Elsewhere(folder, bool(shared), self._notices, began_from, is_founder)
         return self._elsewhere
-
-    def _give_notice(self, state: Entry) -> None:
-        give_notice(self._blobs, self._site.job, (self._site.attempt, self._interval), state)
 
     def _open_shared(self, entries: list[Entry] | None, began_from: Point) -> Journal:
         """The first worker to come builds the tree. One that joins later has no `entries`."""
@@ -334,7 +341,7 @@ class JobDirectory:
             write_file(entry, path, [data[parcel.offsets[entry.inode] :][: entry.size]])
 
         with self._journals_lock:
-            elsewhere = self._open_elsewhere(parcel.elsewhere.began_from)
+            elsewhere = self._open_elsewhere(parcel.elsewhere.began_from, is_founder=False)
             if parcel.base:
                 journal = self._build_own(rank, parcel.entries, parcel.base, fill)
             else:
@@ -383,8 +390,14 @@ class JobDirectory:
         _check_whole(journal)
         return saved
 
+    def _list_synced(self, tree: SavedTree, states: list[Entry], blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
+        if self._elsewhere:
+            self._elsewhere.sync()
+        return _only_listed(tree, states, blobs, new_key)
+
     def _on_stored(self, interval: int) -> None:
         with self._journals_lock, self._lock:
+            self._stored_interval = max(self._stored_interval, interval)
             if interval == self._interval:
                 self._unstored.clear()
                 for files in self._ranks.values():

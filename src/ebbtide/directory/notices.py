@@ -1,32 +1,118 @@
-"""Names in the checkpoint store each file outside its directory that a job is about to change.
+"""What the checkpoint store knows of a job's changes outside its directory.
 
-    jobs/<id>/elsewhere/<attempt>/<interval>/<nonce>    a document: the file's state before a worker first changed it
+    jobs/<id>/elsewhere/<attempt>/<interval>/<time>-<nonce>    a document: a file's state before a worker changed it
+    jobs/<id>/begun/<attempt>                                  says that this attempt has replaced all earlier ones
 
-With no shared folder, the journal of such files is lost with its machine. The file itself may not be, as in a home
-folder on NFS, so the next attempt must at least know that it is stale.
+The undo journal may be lost, or no longer reach back to where an attempt begins. So a missing record never shows that a
+file is unchanged, and each attempt compares the files with these notices.
+
+A worker changes such a file only under a *lease*: a moment ago it has found no later attempt in the store.
+A new attempt waits until all leases have run out, so a host that wakes from a pause changes nothing more.
 """
 
+import os
 import secrets
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 
-from ebbtide.directory.elsewhere import Point
-from ebbtide.directory.errors import DirectoryError
+from ebbtide.directory.errors import Fenced
+from ebbtide.directory.putting_back import access_of
 from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.redundancy import original, read_document, write_document
-from ebbtide.store.trees import Entry
+from ebbtide.store.removed_files import Point, RemovedFile, drop_removed, keep_removed, point_in, removed_since
+from ebbtide.store.trees import PIECE_BYTES, Entry
+
+LEASE_S = 1.0
+_RETRY_EVERY_S = 0.5
+_MOST_LOOKS = 3  # or a store that takes longer than a lease to answer would hold the rank for ever
 
 
-def give_notice(blobs: Blobs, job: str, point: Point, state: Entry) -> None:
-    try:
-        write_document(blobs, f"jobs/{job}/elsewhere/{point[0]}/{point[1]}/{secrets.token_hex(8)}", state)
-    except BlobsError as error:
-        raise DirectoryError(f"a write outside the job's directory cannot be recorded: {error}") from None
+class Notices:
+    """One worker's calls on the store. They block, and those that a rank waits for outlast any outage."""
+
+    def __init__(self, blobs: Blobs, job: str, attempt: int, lease_s: float) -> None:
+        self.job, self.attempt, self.lease_s, self.reader = job, attempt, lease_s, ChunkReader(blobs)
+        self._blobs, self._leased_until, self._begun_at = blobs, 0.0, 0.0
+        self._removed: dict[str, tuple[int, bytes]] = {}  # by nonce: the interval and the path
+
+    def begin(self) -> None:
+        if self.attempt > 1 and not self._begun_at:
+            self._blobs.put(f"jobs/{self.job}/begun/{self.attempt}", [b"begun"])
+            self._begun_at = _now()
+
+    def since(self, point: Point) -> list[Entry]:
+        """The earliest state of each file of which older attempts have given notice from `point` on.
+
+        It returns only when none of them can begin another change.
+        """
+        prefix, notices = f"jobs/{self.job}/elsewhere/", []
+        if self.attempt == 1 or not self._blobs.keys(prefix):
+            return []
+        time.sleep(max(self._begun_at + self.lease_s - _now(), 0))
+        for key in set(map(original, self._blobs.keys(prefix))):
+            if point <= point_in(key) < (self.attempt, 0):
+                state, given_at = read_document(self._blobs, key, Entry), key.rpartition("/")[2].rpartition("-")[0]
+                notices.append(((point_in(key), given_at, state.modified_ns), state))
+        notices.sort(key=lambda notice: notice[0], reverse=True)
+        return list({state.path: state for _, state in notices}.values())
+
+    def give(self, interval: int, state: Entry) -> None:
+        key = f"jobs/{self.job}/elsewhere/{self.attempt}/{interval}/{time.time_ns():020d}-{secrets.token_hex(4)}"
+        _insist(partial(write_document, self._blobs, key, state))
+
+    def check_lease(self, has_other_fence: bool) -> None:
+        """Raises `Fenced`. With a journal that the next attempt can fence, the rank need not wait out an outage."""
+        for _ in range(_MOST_LOOKS):  # a pause in the middle of a look leaves its answer out of date
+            if (asked_at := _now()) < self._leased_until:
+                return
+            if has_other_fence:
+                with suppress(BlobsError):
+                    self._check_newest()
+            else:
+                _insist(self._check_newest)
+            self._leased_until = (_now() if has_other_fence else asked_at) + self.lease_s
+
+    def _check_newest(self) -> None:
+        if any(int(key.rpartition("/")[2]) > self.attempt for key in self._blobs.keys(f"jobs/{self.job}/begun/")):
+            raise Fenced
+
+    def keep(self, interval: int, state: Entry) -> None:
+        """A file of the user's is about to be removed."""
+
+        def upload() -> None:
+            with suppress(FileNotFoundError, PermissionError), open(state.path, "rb") as file:
+                removed, contents = RemovedFile(state, access_of(state.path)), iter(lambda: file.read(PIECE_BYTES), b"")
+                nonce = keep_removed(self._blobs, self.job, (self.attempt, interval), removed, contents)
+                self._removed[nonce] = interval, state.path
+
+        _insist(upload)
+
+    def removed_here(self, interval: int) -> list[str]:
+        """The paths that this worker has kept from that interval on."""
+        return sorted({os.fsdecode(path) for at, path in list(self._removed.values()) if at >= interval})
+
+    def removed_earlier(self, since: Point) -> list[tuple[Point, RemovedFile]]:
+        return [one for one in removed_since(self._blobs, self.job, since) if one[0] < (self.attempt, 0)]
+
+    def forget_before(self, interval: int) -> None:
+        if nonces := {nonce for nonce, (at, _) in list(self._removed.items()) if at < interval}:
+            with suppress(BlobsError):  # the next checkpoint tries again
+                drop_removed(self._blobs, self.job, nonces)
+                for nonce in nonces:
+                    self._removed.pop(nonce, None)
 
 
-def noticed(blobs: Blobs, job: str, since: Point, attempt: int) -> list[Entry]:
-    """The earliest state of each file of which attempts before this one have given notice from `since` on."""
-    notices = []
-    for key in set(map(original, blobs.keys(f"jobs/{job}/elsewhere/") if attempt > 1 else ())):
-        if since <= (point := tuple(map(int, key.split("/")[-3:-1]))) < (attempt, 0):
-            notices.append((point, read_document(blobs, key, Entry)))
-    notices.sort(key=lambda notice: (notice[0], notice[1].modified_ns), reverse=True)
-    return list({state.path: state for _, state in notices}.values())
+def _insist(call: Callable[[], object]) -> None:
+    while True:
+        with suppress(BlobsError):
+            call()
+            return
+        time.sleep(_RETRY_EVERY_S)
+
+
+def _now() -> float:
+    """It runs on while the host is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)

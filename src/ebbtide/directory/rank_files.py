@@ -1,16 +1,21 @@
 """Hears of each file operation of one rank before it happens, and keeps what the operation would destroy."""
 
+import errno
 import os
 import shutil
+import stat
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from pathlib import Path
 
-from ebbtide.directory.elsewhere import Elsewhere
+from msgspec import structs
+
+from ebbtide.directory.elsewhere import After, Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
+from ebbtide.directory.evidence import Call, state_of
 from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
@@ -24,7 +29,6 @@ from ebbtide.snapshot.file_events import (
     Create,
     FileEvent,
     List,
-    Lock,
     OnNode,
     Open,
     Read,
@@ -34,12 +38,12 @@ from ebbtide.snapshot.file_events import (
     Write,
 )
 from ebbtide.snapshot.setup import is_within
-from ebbtide.store.trees import TEMPORARY
+from ebbtide.store.trees import TEMPORARY, Entry
 
 _LONGEST_WAIT_S = 300.0
 _CREATION = os.O_CREAT | os.O_EXCL
 
-After = Callable[[], None]
+Change = Create | Remove | Rename | Write | SetAttributes
 
 
 @dataclass
@@ -58,7 +62,6 @@ class RankFiles:
     first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
-    held: Sequence[str] = ()  # the files that it had open or mapped at its last capture
 
     @property
     def job_folder(self) -> str:
@@ -93,29 +96,53 @@ class RankFiles:
             self.outside.node.before(event)
 
     def holds(self, paths: list[str]) -> None:
-        self.held = paths
+        self.elsewhere.hold(self.rank, (os.fsencode(path) for path in paths if not is_within(path, self.job_folder)))
 
-    def before(self, event: FileEvent) -> Callable[[int], None] | None:
+    def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
         path = event.new if isinstance(event, Rename) else event.path
-        is_inside = is_within(path, self.job_folder)
-        if isinstance(event, Read | List | Lock) and not (is_inside or self.elsewhere.stale):
-            return None
-        if self.noter and is_inside and self.is_private:
+        if not is_within(path, self.job_folder):
+            return self._before_elsewhere(path, event)
+        if self.noter and self.is_private:
             self._settle_names(event, self.noter)
             if self.journal.keeps_contents and isinstance(event, Write | Remove | Rename):
                 self._wait_for_room(path, event.start if isinstance(event, Write) else 0)
         with self.lock, naming_trouble(path):
-            if self.noter and is_inside:
+            if self.noter:
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
                 self.noter.before(event)
-            if not is_inside and self.elsewhere.stale:
+            return self._ending(path, path, event, self._keep(event)) if isinstance(event, Change) else None
+
+    def _before_elsewhere(self, path: str, event: FileEvent) -> Callable[[int], int | None] | None:
+        elsewhere = self.elsewhere
+        if elsewhere.stale:
+            with self.lock, naming_trouble(path):
                 self._check_fresh(event)
-            if isinstance(event, Open | Read | List | Lock):
-                return None
-            afters = self._keep(event)
-            size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
-            return partial(self._after, path, afters) if afters or self.room.is_tight(size) else None
+        if not isinstance(event, Change):
+            return None
+        with naming_trouble(elsewhere.journal):
+            if isinstance(event, Create) and event.folder and elsewhere.takes_back(os.fsencode(path)):
+                return lambda result: 0 if result == -errno.EEXIST else result
+            names = _changed_names(event)
+            for name in names:
+                elsewhere.announce(name, isinstance(event, Remove), isinstance(event, Write) and event.mapped)
+            with self.lock:
+                ending = self._ending(path, elsewhere.journal, event, self._keep_elsewhere(event, names))
+        if names:
+            elsewhere.check_lease()
+        return ending
+
+    def _ending(self, path: str, journal: str | Path, event: Change, afters: list[After]) -> After | None:
+        """`journal` is named if the disk that holds the records is full."""
+
+        def end(result: int) -> None:
+            with self.lock, naming_trouble(journal):
+                for after in afters:
+                    after(result)
+            check_result(path, result)
+
+        size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
+        return end if afters or self.room.is_tight(size) else None
 
     def _settle_names(self, event: FileEvent, noter: Noter) -> None:
         """Gives the rank another's folder or link, if its call would tell. Blocks, so the lock must be free."""
@@ -179,45 +206,20 @@ class RankFiles:
                 while self.journal.keeps_contents and self.room.lacks(2 * size) and time.monotonic() < deadline:
                     time.sleep(0.02)
 
-    def _after(self, path: str, afters: list[After], result: int) -> None:
-        with self.lock, naming_trouble(path):
-            for after in afters:
-                after()
-        check_result(path, result)
-
-    def _keep(self, event: Create | Remove | Rename | Write | SetAttributes) -> list[After]:
+    def _keep(self, event: Change) -> list[After]:
         match event:
             case Create(path, _, link_to) if not os.path.lexists(path):
                 if link_to and is_within(link_to, self.job_folder):  # so that a shipped file gets an entry too
                     return self._keep_name(link_to) + self._keep_name(path)
-                if link_to and not link_to.startswith("/proc/"):  # so that a change through the new name is noticed
-                    afters = [
-                        self.elsewhere.before_change(self.rank, os.fsencode(link_to), 0, 0),
-                        *self._keep_name(path),
-                    ]
-                    self.elsewhere.note_rename(os.fsencode(link_to), os.fsencode(path))
-                    return afters
                 return self._keep_name(path)
             case Remove(path) if os.path.lexists(path):
                 return self._keep_name(path)
             case Rename(old, new):
-                afters = []
-                for below in sorted({"", *names_below(old), *names_below(new)}):
-                    afters += self._keep_name(old + below) + self._keep_name(new + below)
-                    if not is_within(new, self.job_folder):
-                        self.elsewhere.note_rename(os.fsencode(old + below), os.fsencode(new + below))
-                return afters
-            case Write(path, handle, start, end, _, unlinked) if start < end:
-                if is_within(path, self.job_folder):
-                    self.journal.keep_bytes(path, handle, start, end)
-                    return []
-                if event.mapped and not unlinked:
-                    self.elsewhere.before_stores(self.rank, os.fsencode(path))
-                elif not unlinked:
-                    return [self.elsewhere.before_change(self.rank, os.fsencode(path), start, end)]
+                return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
+            case Write(path, handle, start, end) if start < end:
+                self.journal.keep_bytes(path, handle, start, end)
+                return []
             case SetAttributes(path) if os.path.lexists(path):
-                if not is_within(path, self.job_folder):
-                    return [self.elsewhere.before_change(self.rank, os.fsencode(path), 0, 0)]
                 if os.path.islink(path) or not os.path.isfile(path):
                     return self._keep_name(path)
                 self.journal.keep_bytes(path, path, 0, 0)
@@ -226,10 +228,32 @@ class RankFiles:
         return []
 
     def _keep_name(self, path: str) -> list[After]:
-        if not is_within(path, self.job_folder):
-            return [self.elsewhere.before_change(self.rank, os.fsencode(path))]
         link = self.journal.keep_name(path)
-        return [partial(self.journal.release, path, link)] if link and not self.shipped.is_borrowed(path) else []
+        return [lambda _: self.journal.release(path, link)] if link and not self.shipped.is_borrowed(path) else []
+
+    def _keep_elsewhere(self, event: Change, names: list[bytes]) -> list[After]:
+        elsewhere, rank = self.elsewhere, self.rank
+        match event:
+            case _ if not names:
+                return []
+            case Write():
+                return [elsewhere.before_write(rank, event)]
+            case Rename(replaces=replaces):
+                afters, is_exchange = [], not replaces and os.path.lexists(names[1])
+                for old, new in zip(names[::2], names[1::2], strict=True):
+                    old_gets = structs.replace(state_of(new), path=old) if is_exchange else Entry(old)
+                    afters += elsewhere.before_rename(rank, old, new, old == names[0], old_gets)
+                return afters
+            case Create() if names[1:]:
+                return elsewhere.before_rename(rank, names[0], names[1], True, None)
+            case Create(folder=folder, target=target):
+                kind = stat.S_IFDIR if folder else stat.S_IFLNK if target else stat.S_IFREG
+                call = Call(makes=kind, overwrites=not event.by_open)  # a file with no name may be given one
+            case Remove():
+                call = Call(leaves=Entry(names[0]))
+            case SetAttributes():
+                call = Call(sets_attributes=True)
+        return [elsewhere.before_change(rank, names[0], call)]
 
     def _check_fresh(self, event: FileEvent) -> None:
         """A stale plain file may be appended to, written anew or replaced. Any other use of one stops the job."""
@@ -265,7 +289,7 @@ class RankFiles:
                 self.elsewhere.before_read(name)
                 name = name.rpartition(b"/")[0]
         if is_renewed:
-            del stale[path]
+            self.elsewhere.renew(path)
             self.outside.of("spoiled").pop(path, None)
 
     def _make_folder(self, folder: str, noter: Noter | None, use: Use) -> None:
@@ -290,3 +314,24 @@ class RankFiles:
                 noter.note("detached", path)
             self.journal.keep_name(path)
             os.replace(shutil.copy2(path, f"{self.job_folder}.copy"), path)
+
+
+def _renamed_names(old: str, new: str) -> list[str]:
+    """Each old name is followed by its new one."""
+    return [top + below for below in sorted({"", *names_below(old), *names_below(new)}) for top in (old, new)]
+
+
+def _changed_names(event: Change) -> list[bytes]:
+    """The names outside the job's directory that a call may change."""
+    names = []
+    match event:
+        case Create(path, _, link_to) if not os.path.lexists(path):
+            # The old name of a hard link is recorded too, so that a change through the new one is noticed.
+            names = [link_to, path] if link_to and not link_to.startswith("/proc/") else [path]
+        case Remove(path) | SetAttributes(path) if os.path.lexists(path):
+            names = [path]
+        case Rename(old, new):
+            names = _renamed_names(old, new)
+        case Write(path, _, start, end, unlinked=False) if start < end:
+            names = [path]
+    return list(map(os.fsencode, names))

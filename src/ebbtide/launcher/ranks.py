@@ -43,10 +43,8 @@ class ProcessRanks:
     """Carries out a worker's orders, each after the earlier ones for the same rank. Create it on the event loop."""
 
     def __init__(self, settings: Settings, on_event: Callable[[interface.Event], None]) -> None:
-        self._settings, self._background = (
-            settings,
-            Background(on_event, self._flush_output, settings.directory.blames_machine),
-        )
+        self._settings, files = settings, settings.directory
+        self._background = Background(on_event, self._flush_output, files.blames_machine, files.unsaved_removals)
         self._residents: dict[int, Resident] = {}
         self._packed: dict[int, Resident] = {}
         self._placements = Placements(settings)

@@ -6,7 +6,7 @@ chunk at once, which bounds the controller's memory.
 
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -35,8 +35,9 @@ from ebbtide.store.legacy.files import StoredFiles, list_files
 from ebbtide.store.marks import check_mark
 from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.removed_files import removed_to_fetch
 from ebbtide.store.streamed_input import store_piece
-from ebbtide.store.trees import files_to_fetch
+from ebbtide.store.trees import SavedTree, files_to_fetch
 
 _MOST_OFFSET = 1 << 50
 _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)/.+")
@@ -76,19 +77,25 @@ async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
 async def files(call: Call) -> web.Response:
     job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
 
-    def newest() -> StoredFiles:
+    has_stopped_early = call.job.record.state in ("suspended", "failed", "cancelled")
+
+    def with_removed(found: StoredFiles, trees: Sequence[SavedTree]) -> StoredFiles:
+        removed = removed_to_fetch(blobs, job, trees) if has_stopped_early else []
+        return msgspec.structs.replace(found, files=[*found.files, *removed])
+
+    def newest() -> tuple[StoredFiles, Sequence[SavedTree]]:
         losses: list[str] = []
         for ref in refs:
             try:
                 manifest = (reader := CheckpointReader(blobs)).manifest(ref)
                 if manifest.trees:
-                    return StoredFiles(files_to_fetch(reader.chunks, manifest.trees), losses)
-                return list_files(blobs, job, manifest.files, losses)
+                    return StoredFiles(files_to_fetch(reader.chunks, manifest.trees), losses), manifest.trees
+                return list_files(blobs, job, manifest.files, losses), ()
             except DamagedError as error:
                 losses.append(f"the list of files as of iteration {ref.iteration}: {error}")
-        return list_files(blobs, job, [], losses)
+        return list_files(blobs, job, [], losses), ()
 
-    body = await call.stored(lambda: msgspec.json.encode(newest()))
+    body = await call.stored(lambda: msgspec.json.encode(with_removed(*newest())))
     return web.Response(body=body, content_type="application/json")
 
 

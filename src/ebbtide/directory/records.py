@@ -1,0 +1,266 @@
+"""The undo journal of files outside a job's directory. Each interval has a folder for each path:
+
+    was             the state before the first change
+    access          the owner and extended attributes, if the name has gone or they may have changed
+    piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed or the file is mapped
+    by.<worker>     that worker's `Note`; see `evidence.py`
+    made.<worker>   the checksums of pages, as its calls were about to leave them
+    seen.<worker>   and as it found them at the two ends of each write, before and after
+    renamed         the file has come from another name, or gone to one
+    from.<t>.<i>    a name from which the inode <i> has come, at the time <t>
+    mapped          a rank could store into it with no call
+    foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
+    linked          it has several names
+    settled         it could not be undone, and a later attempt has changed the file since
+
+A file is undone only on proof that this destroys nothing but the job's own bytes.
+"""
+
+import os
+import stat
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import BinaryIO, Literal
+
+import msgspec
+import xxhash
+
+from ebbtide.directory.evidence import (
+    PAGE_BYTES,
+    SUM_BYTES,
+    Call,
+    Note,
+    accounts_for,
+    digest,
+    is_below_a_link,
+    is_tail_of,
+    page_sum,
+    page_sums,
+    state_of,
+)
+from ebbtide.directory.journal import decode_entry, pieces_between, publish, read_piece
+from ebbtide.directory.putting_back import access_of, make_file, put_beside, set_access, sync_with_folders, writable
+from ebbtide.snapshot.file_events import END
+from ebbtide.store.removed_files import Access
+from ebbtide.store.trees import PIECE_BYTES, Entry
+
+Mark = Literal["renamed", "mapped", "foreign", "linked", "settled"]
+_UNDO = "undo"  # in place of a worker: whoever undoes the record, so that the next attempt can finish that
+
+
+class Record:
+    """What one interval has of one path."""
+
+    def __init__(self, interval: Path, path: bytes) -> None:
+        self.path, self.folder = path, interval / xxhash.xxh3_128_hexdigest(path)
+
+    @property
+    def undone(self) -> Path:
+        """A mark that outlasts the record."""
+        return self.folder.with_suffix(".undone")
+
+    def was(self) -> Entry:
+        return decode_entry((self.folder / "was").read_bytes())
+
+    def has(self, mark: Mark) -> bool:
+        return (self.folder / mark).exists()
+
+    def mark(self, mark: Mark) -> None:
+        (self.folder / mark).touch()
+
+    def notes(self) -> dict[str, Note]:
+        """By worker."""
+        return {note.suffix[1:]: Note.decode(note.read_bytes()) for note in self.folder.glob("by.*")}
+
+    def write_note(self, worker: str, note: Note) -> None:
+        with open(os.open(f"{self.folder}/by.{worker}", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
+            file.write(note.encode())
+
+    def add_sums(self, kind: Literal["made", "seen"], worker: str, sums: bytes) -> None:
+        with open(f"{self.folder}/{kind}.{worker}", "ab") as file:
+            file.write(sums)
+
+    def keep_pieces(self, start: int, end: int) -> None:
+        for number in pieces_between(start, end):
+            if not (piece := self.folder / f"piece.{number}").exists():
+                try:
+                    data = read_piece(os.fsdecode(self.path), number)
+                except FileNotFoundError:  # if another rank has just removed the file, it has kept every piece
+                    return
+                except PermissionError:
+                    return self.mark("foreign")
+                publish(piece, data, durably=True)
+
+    def keep_access(self) -> None:
+        if not (self.folder / "access").exists():
+            with suppress(FileNotFoundError, NotADirectoryError):
+                publish(self.folder / "access", msgspec.msgpack.encode(access_of(self.path)), durably=True)
+
+    def explains_the_file(self, inode: int | None = None) -> bool:
+        """Whether the job may have put the file in its present state. Other workers may be writing it meanwhile.
+
+        With `inode`, this machine may have another file of that name than theirs, which has that number.
+        """
+        state, notes = state_of(self.path), self.notes().values()
+        calls = [call for note in notes for call in note.calls]
+        if any(note.left == digest(state) for note in notes) or any(call.may_leave(state) for call in calls):
+            return True
+        is_theirs = inode in (None, state.inode) or any(
+            note.state and note.state.inode == state.inode for note in notes
+        )
+        return (is_theirs and (bool(calls) or self.has("mapped"))) or state != state_of(self.path)
+
+    def is_as_it_was(self) -> bool:
+        if digest(state_of(self.path)) != digest(was := self.was()):
+            return False
+        with suppress(OSError):
+            return not any(self._changed_pieces(was))  # a store into a map need not change the file's time
+        return False
+
+    def may_undo(self) -> bool:
+        """Whether this machine finds the file as the job has provably left it, or as it was."""
+        was, state, notes = self.was(), state_of(self.path), self.notes()
+        if self.has("foreign"):
+            return False
+        calls = [call for note in notes.values() for call in note.calls]
+        is_noted = digest(state) in (digest(was), *(note.left for note in notes.values()))
+        is_noted |= any(call.may_leave(state) for call in calls)
+        seen = [note.state for note in notes.values() if note.state and _identity(note.state) == _identity(state)]
+        has_its_mode = any(one.mode == state.mode or any(call.sets_attributes for call in calls) for one in seen)
+        if not (is_noted or (has_its_mode and (calls or self.has("mapped")))) or not self._has_pieces(state.size, was):
+            return False
+        if not stat.S_ISREG(state.mode):
+            return True
+        try:
+            with open(self.path, "rb") as file:
+                return self._has_only_the_jobs_bytes(file, was, state, notes, is_noted)
+        except OSError:
+            return is_noted and not self.has("mapped")
+
+    def _has_only_the_jobs_bytes(
+        self, file: BinaryIO, was: Entry, state: Entry, by_worker: dict[str, Note], is_noted: bool
+    ) -> bool:
+        notes = by_worker.values()
+        calls = [call for note in notes for call in note.calls]
+        if self.has("mapped"):
+            return self._has_known_pages(file, was, state.size, is_alone=True)
+        is_alone = len(by_worker.keys() - {_UNDO}) == 1 and not any(note.has_overlapped for note in notes)
+        if is_alone and any(note.was_overtaken for note in notes):
+            return False
+        if any(note.is_vague for note in notes):
+            if is_noted or any(call.overwrites for call in calls):
+                return is_noted
+        else:
+            end = min((note.appended_from for note in notes), default=END)
+            if not self._has_known_pages(file, was, min(state.size, end - end % PAGE_BYTES), is_alone and end == END):
+                return False
+            if end == END:
+                return True
+            if all(note.only_appends for note in notes):
+                if not accounts_for(notes, file, state.size - was.size):
+                    return False
+            elif not is_noted and self._has_known_pages(file, was, state.size, is_alone=False):
+                return True  # the job has written the file anew since it appended
+        sizes = {was.size, *(note.state.size for note in notes if note.state)}
+        return is_noted or not state.size or any(is_tail_of(calls, file, size, state.size) for size in sizes)
+
+    def _has_known_pages(self, file: BinaryIO, was: Entry, end: int, is_alone: bool) -> bool:
+        """Whether each page before `end` that an undo would replace is an old one, or one that the job has written.
+
+        Ranks that write into one page at once cannot foresee it, so then a page counts as they have seen it.
+        """
+        known, seen, pieces = {page_sum(0, b""), *self._sums("made")}, self._sums("seen"), self._pieces()
+        for number, piece in pieces.items():
+            known.update(page_sums(number * PIECE_BYTES, piece.read_bytes()))
+        if is_alone and not seen <= known:
+            return False
+        known |= seen
+        for start in (number * PIECE_BYTES for number in {*pieces, *pieces_between(was.size, end)}):
+            data = os.pread(file.fileno(), min(max(end - start, 0), PIECE_BYTES), start)
+            if not known.issuperset(page_sums(start, data)):
+                return False
+        return True
+
+    def _sums(self, kind: str) -> set[bytes]:
+        logs = (log.read_bytes() for log in self.folder.glob(f"{kind}.*"))
+        return {log[at : at + SUM_BYTES] for log in logs for at in range(0, len(log), SUM_BYTES)}
+
+    def _pieces(self) -> dict[int, Path]:
+        return dict(sorted((int(piece.suffix[1:]), piece) for piece in self.folder.glob("piece.*")))
+
+    def _has_pieces(self, start: int, was: Entry) -> bool:
+        return all((self.folder / f"piece.{number}").exists() for number in pieces_between(start, was.size))
+
+    def _changed_pieces(self, was: Entry) -> Iterator[tuple[int, bytes]]:
+        """The offset and old bytes of each."""
+        for number, piece in self._pieces().items():
+            old = piece.read_bytes()[: was.size - number * PIECE_BYTES]
+            if not read_piece(os.fsdecode(self.path), number).startswith(old):
+                yield number * PIECE_BYTES, old
+
+    def _access(self) -> Access | None:
+        with suppress(FileNotFoundError):
+            return msgspec.msgpack.decode((self.folder / "access").read_bytes(), type=Access)
+        return None
+
+    def before_undoing(self, *calls: Call, is_vague: bool = False) -> None:
+        """The file is proved to be the job's, and the undo is about to change it so."""
+        note = self.notes().get(_UNDO, Note())
+        note.calls, note.is_vague = list(calls), note.is_vague or is_vague
+        note.see(state_of(self.path))
+        self.write_note(_UNDO, note)
+
+    def undo(self) -> bool:
+        """False if there is nothing to undo here. The record then stays, since it may be of another machine's file."""
+        was, state = self.was(), state_of(self.path)
+        if was == state and not self._pieces() and not (was.mode and self._access()):
+            return False
+        if is_below_a_link(self.path):
+            raise NotADirectoryError(self.path)
+        self.before_undoing(Call(leaves=Entry(self.path)), Call(makes=stat.S_IFMT(was.mode), sets_attributes=True))
+        if _identity(was) != _identity(state) and self._has_pieces(0, was):
+            self._replace(was, state)
+        elif stat.S_ISREG(was.mode):
+            self._mend(was, state)
+        if was.mode:
+            set_access(self.path, was.mode, self._access())
+        sync_with_folders([self.path])
+        return True
+
+    def _replace(self, was: Entry, state: Entry) -> None:
+        os.makedirs(folder := os.path.dirname(self.path), exist_ok=True)
+        with writable(folder):
+            if state.mode:
+                os.rmdir(self.path) if stat.S_ISDIR(state.mode) else os.unlink(self.path)
+            if stat.S_ISREG(was.mode):
+                make_file(self.path, was, self._access(), map(Path.read_bytes, self._pieces().values()))
+            elif stat.S_ISDIR(was.mode):
+                os.mkdir(self.path, 0o700)
+            elif stat.S_ISLNK(was.mode):
+                os.symlink(was.target, self.path)
+            elif stat.S_ISFIFO(was.mode):
+                os.mkfifo(self.path, 0o600)
+
+    def _mend(self, was: Entry, state: Entry) -> None:
+        if state.size != was.size or any(self._changed_pieces(was)):
+            with ExitStack() as stack:
+                with writable(self.path):
+                    file = stack.enter_context(open(os.open(self.path, os.O_WRONLY), "wb"))
+                file.truncate(was.size)
+                for offset, old in self._changed_pieces(was):
+                    file.seek(offset)
+                    file.write(old)
+        if state_of(self.path).modified_ns != was.modified_ns:
+            os.utime(self.path, ns=(was.modified_ns, was.modified_ns))
+
+    def offer(self, job: str) -> bytes | None:
+        """Puts the old file beside the present one, if the record has all of it. Returns the copy's path."""
+        if not ((was := self.was()).size and self._has_pieces(0, was)) or self.has("linked"):
+            return None
+        access = self._access() or access_of(self.path)
+        return put_beside(job, was, access, map(Path.read_bytes, self._pieces().values()))
+
+
+def _identity(state: Entry) -> tuple[int, bytes, int]:
+    return stat.S_IFMT(state.mode), state.target, state.inode

@@ -1,0 +1,80 @@
+"""The user's files that a job has removed outside its directory, for as long as no checkpoint has passed the removal.
+
+    jobs/<id>/removed/<attempt>/<interval>/<nonce>           a document, written last
+    jobs/<id>/removed-contents/<nonce>                       the file's bytes, with parity
+
+A job that packs a file, or moves it into its directory, holds the only copy in work that is not saved yet.
+"""
+
+import secrets
+from collections.abc import Iterable, Sequence
+
+from msgspec import Struct, structs
+
+from ebbtide.store.blobs import Blobs, Buffer
+from ebbtide.store.chunks import ChunkWriter
+from ebbtide.store.files import StoredFile
+from ebbtide.store.redundancy import original, read_document, undoing_writes, write_document
+from ebbtide.store.trees import Entry, SavedTree
+
+FETCHED_AS = "_removed"
+
+Point = tuple[int, int]  # an attempt, and an interval of its journal
+
+
+class Access(Struct, frozen=True):
+    """Who may use a file, beside what its mode says."""
+
+    user: int
+    group: int
+    attributes: dict[bytes, bytes]  # the extended ones, among which are access lists
+
+
+class RemovedFile(Struct, frozen=True):
+    entry: Entry
+    access: Access
+
+
+def point_of(trees: Iterable[SavedTree]) -> Point:
+    """Where a checkpoint's boundary lies; with no trees, the job's start."""
+    return max(((tree.attempt, tree.interval) for tree in trees), default=(0, 0))
+
+
+def point_in(key: str) -> Point:
+    attempt, interval = key.split("/")[-3:-1]
+    return int(attempt), int(interval)
+
+
+def keep_removed(blobs: Blobs, job: str, point: Point, file: RemovedFile, contents: Iterable[Buffer]) -> str:
+    """Returns the nonce, for `drop_removed`."""
+    nonce = secrets.token_hex(8)
+    with undoing_writes(blobs) as undoable:
+        with ChunkWriter(undoable, f"jobs/{job}/removed-contents/{nonce}") as writer:
+            for part in contents:
+                writer.write(part)
+        entry = structs.replace(file.entry, size=writer.written, spans=[writer.span.part(0, writer.written)])
+        write_document(undoable, f"jobs/{job}/removed/{point[0]}/{point[1]}/{nonce}", RemovedFile(entry, file.access))
+    return nonce
+
+
+def drop_removed(blobs: Blobs, job: str, nonces: set[str]) -> None:
+    for folder, depth in ("removed", 5), ("removed-contents", 3):
+        keys = blobs.keys(f"jobs/{job}/{folder}/")
+        blobs.delete([key for key in keys if key.split("/")[depth].partition(".")[0] in nonces])
+
+
+def removed_since(blobs: Blobs, job: str, since: Point) -> list[tuple[Point, RemovedFile]]:
+    keys = sorted(set(map(original, blobs.keys(f"jobs/{job}/removed/"))), key=point_in)
+    return [(point_in(key), read_document(blobs, key, RemovedFile)) for key in keys if point_in(key) >= since]
+
+
+def removed_to_fetch(blobs: Blobs, job: str, trees: Sequence[SavedTree]) -> list[StoredFile]:
+    """Those that were removed after the checkpoint that has these trees. Each version of a name comes once."""
+    entries = [file.entry for _, file in removed_since(blobs, job, point_of(trees))]
+    files: dict[str, StoredFile] = {}
+    for entry in {(entry.path, entry.size, entry.modified_ns): entry for entry in entries}.values():
+        name = FETCHED_AS + entry.path.decode(errors="backslashreplace")
+        while name in files:
+            name += ".later"
+        files[name] = StoredFile(name, 0, 0, entry.modified_ns, "", entry.spans)
+    return list(files.values())

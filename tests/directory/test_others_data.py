@@ -1,0 +1,195 @@
+"""Whatever happens to a job, the bytes that are not its own survive outside its directory."""
+
+import os
+import struct
+import threading
+
+import pytest
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.removed_files import removed_to_fetch
+from tests.directory.rig import APPEND, Job, contents
+from tests.directory.second_writer import run
+
+LOSSES = {"nothing": "none", "the journal": "shared/job"}
+
+
+@pytest.fixture
+def home(tmp_path):
+    (home := tmp_path / "home").mkdir()
+    (home / "data").write_bytes(b"monday")
+    return home
+
+
+@pytest.mark.parametrize("first_seed", range(0, 120, 40))
+def test_a_second_writer_loses_nothing_and_a_job_that_is_alone_goes_on(tmp_path, first_seed):
+    for seed in range(first_seed, first_seed + 40):
+        run(tmp_path / str(seed), seed)
+
+
+@pytest.mark.parametrize("lost", LOSSES)
+def test_each_removed_version_of_a_name_comes_back(tmp_path, home, lost):
+    job = Job(tmp_path)
+    for day in b"tuesday", b"wednesday":
+        job.ranks[0].remove(home / "data")
+        (home / "data").write_bytes(day)
+    remove_tree(tmp_path / LOSSES[lost])
+    job.restart()
+    assert (home / "data").read_bytes() == b"wednesday"
+    assert sorted(path.read_bytes() for path in home.glob("data.job*")) == [b"monday", b"tuesday"]
+
+
+def test_a_file_that_the_job_has_moved_in_can_be_fetched_and_returns_though_its_machine_is_lost(tmp_path, home):
+    job, before = Job(tmp_path, "private", has_shared=False), contents(home)
+    job.save()
+    job.ranks[0].rename(home / "data", home / "claimed")
+    job.ranks[0].remove(home / "claimed")
+    (file,) = removed_to_fetch(job.store.blobs, "job", job.kept[-1].trees)
+    assert (file.name, job.store.chunks.read(*file.spans)) == (f"_removed{home}/claimed", b"monday")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    assert contents(home) == before and not job.workers[1].stale_files()
+
+
+def test_the_store_keeps_no_file_that_the_job_has_made_or_whose_removal_is_saved(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].write(home / "draft", b"own")
+    job.ranks[1].remove(home / "draft")
+    assert not job.store.blobs.keys("jobs/job/removed-contents/")
+    job.ranks[0].remove(home / "data")
+    assert job.store.blobs.keys("jobs/job/removed-contents/")
+    job.save()
+    assert not job.store.blobs.keys("jobs/job/removed-contents/") + job.store.blobs.keys("jobs/job/removed/")
+
+
+def test_no_file_is_made_up_on_a_host_that_lacks_it(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].write(path := home / "work", b"1" * (3 << 20))
+    job.save()
+    job.ranks[0].late = []
+    with pytest.raises(InterruptedError):
+        job.ranks[0].overwrite(path, b"2")
+    path.unlink()
+    job.restart()
+    assert not path.exists() and job.workers[0].stale_files() == [str(path)]
+
+
+@pytest.mark.parametrize("lost", LOSSES)
+def test_a_new_folder_that_holds_others_files_can_be_made_again_once(tmp_path, home, lost):
+    job = Job(tmp_path)
+    job.ranks[0].mkdir(home / "results")
+    (home / "results/other").write_text("another job's")
+    remove_tree(tmp_path / LOSSES[lost])
+    job.restart()
+    job.ranks[0].mkdir(home / "results")
+    with pytest.raises(FileExistsError):
+        job.ranks[1].mkdir(home / "results")
+    assert job.ranks[0].list(home / "results") == ["other"]
+
+
+@pytest.mark.parametrize("act", ["renames it", "renames its folder", "removes it", "removes it and loses the journal"])
+def test_a_file_comes_back_with_its_owner_and_access_list(tmp_path, home, act):
+    def facts():
+        status = path.stat()
+        return status.st_uid, status.st_gid, status.st_mode, {one: os.getxattr(path, one) for one in os.listxattr(path)}
+
+    entries = [(0x01, 6, -1), (0x02, 4, 4321), (0x04, 0, -1), (0x10, 4, -1), (0x20, 0, -1)]  # one more user may read
+    access_list = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(path := home / "data", "system.posix_acl_access", access_list)
+    os.chown(path, *(1234, 1234) if os.geteuid() == 0 else (-1, -1))
+    job, before = Job(tmp_path), facts()
+    with path.open() as original:
+        if "removes" in act:
+            job.ranks[0].remove(path)
+        else:
+            job.ranks[0].rename(home if "folder" in act else path, tmp_path / "done")
+        remove_tree(tmp_path / LOSSES["the journal" if "journal" in act else "nothing"])
+        job.restart()
+        assert facts() == before
+        assert os.path.samestat(os.fstat(original.fileno()), path.stat()) == ("renames" in act)
+
+
+@pytest.mark.parametrize("way", ["from setup", "from a forgotten checkpoint", "with no journal"])
+def test_a_job_that_goes_back_beyond_its_records_stops_by_name(tmp_path, home, way):
+    job = Job(tmp_path)
+    job.save()
+    first = job.kept
+    job.ranks[0].append(home / "data", b" twice")
+    for _ in range(0 if "journal" in way else 3):
+        job.save()
+    job.kept = [] if "setup" in way else first
+    remove_tree(tmp_path / LOSSES["the journal" if "journal" in way else "nothing"])
+    job.restart()
+    with pytest.raises(CannotKeepFiles, match="data"):
+        job.ranks[1].read(home / "data")
+
+
+@pytest.mark.parametrize("way", ["a move", "a restore"])
+@pytest.mark.parametrize("text", [b"monday", b"friday"])
+def test_an_open_input_must_have_the_same_bytes_after(tmp_path, home, way, text):
+    def replace():
+        (home / "draft").write_bytes(text)
+        (home / "draft").replace(home / "data")
+
+    job = Job(tmp_path)
+    job.ranks[0].files.holds([str(home / "data")])
+    if way == "a move":
+        job.move(0, replace)
+    else:
+        job.save()
+        replace()
+        job.restart()
+    assert job.owners[0].stale_files() == [str(home / "data")] * (text != b"monday")
+
+
+def test_a_write_waits_for_a_store_that_is_down(tmp_path, home, monkeypatch):
+    def refuse(*_):
+        raise BlobsError("it is down")
+
+    job = Job(tmp_path, "private", has_shared=False)
+    monkeypatch.setattr(job.store.blobs, "put", refuse)
+    (writing := threading.Thread(target=job.ranks[0].append, args=(home / "data", b"!"), daemon=True)).start()
+    writing.join(0.3)
+    assert writing.is_alive() and job.clash() is None  # which shows that the worker still answers
+    monkeypatch.undo()
+    writing.join(30)
+    assert (home / "data").read_bytes() == b"monday!"
+
+
+def test_a_host_that_wakes_changes_nothing_though_nobody_could_fence_its_journal(tmp_path, home):
+    job = Job(tmp_path, "private", has_shared=False, lease_s=0.5)
+    (zombie := job.ranks[0]).write(home / "result", b"early")
+    descriptor = zombie.open(home / "result", APPEND)
+    (journal := tmp_path / "code.elsewhere").rename(tmp_path / "on the paused host")
+    job.restart(zombies=True)
+    job.ranks[0].write(home / "result", b"final")
+    remove_tree(journal)
+    (tmp_path / "on the paused host").rename(journal)
+    with pytest.raises(Fenced):
+        zombie.change(descriptor, 5, 9, lambda: os.write(descriptor, b"late"))
+    assert (home / "result").read_bytes() == b"final"
+
+
+def test_a_file_that_a_paused_rank_may_yet_write_cannot_be_written_anew(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].late = []
+    with pytest.raises(InterruptedError):
+        job.ranks[0].overwrite(home / "data", b"late")
+    paused = job.workers
+    job.restart(zombies=True)
+    with pytest.raises(CannotKeepFiles, match="data"):
+        job.ranks[0].write(home / "data", b"final")
+    for worker in paused:
+        worker.close()
+    job.restart()
+    assert job.ranks[0].read(home / "data") == b"monday"
+
+
+def test_a_checkpoint_is_stored_only_once_the_changed_files_are_on_their_disk(tmp_path, home, monkeypatch):
+    job, synced = Job(tmp_path), set()
+    job.ranks[0].overwrite(home / "data", b"sun")
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}")))
+    job.save()
+    assert {str(home), str(home / "data")} <= synced
