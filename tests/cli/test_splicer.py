@@ -1,5 +1,6 @@
 """Saved and live output are joined with no silent gap or repeat."""
 
+import random
 from contextlib import nullcontext
 from unittest import mock
 
@@ -14,7 +15,7 @@ from ebbtide.protocol import api
 from ebbtide.protocol.data import SavedPrintouts
 from ebbtide.runtime.transcript import Transcript
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft
-from ebbtide.store.printed import read_printed
+from ebbtide.store.printed import read_printed, spool
 from tests.control.world import World
 
 
@@ -73,3 +74,39 @@ def test_a_manifest_stays_small_and_a_follower_reads_only_what_is_new():
         followed += [one.data for one in read_printed(store, manifest.printed, but=seen)]
     assert followed == [one.data for one in read_printed(store, manifest.printed)] == lines
     assert len(manifest.printed) == 10
+
+
+@pytest.mark.parametrize(("offset", "again"), [(0, b"1\n2\n3\n4\n"), (7, b"\n3\n4\n")])
+def test_saved_lines_come_once_and_whole_though_the_job_goes_back_and_prints_them_shorter(offset, again):
+    splicer, lines = Splicer(never_repeats=True), []
+    for printout in printed(0, b"1 abc\n2"), printed(7, b" def\n3 g"), printed(offset, again, attempt=2):
+        lines += splicer.saved(printout)
+        splicer.saved_by(printout.attempt)
+    assert "".join(line.text for line in lines if line.rank is not None) == "1 abc\n2 def\n3\n4\n"
+    assert sum("gone back" in line.text for line in lines) == 1
+
+
+def test_a_gap_in_saved_output_is_a_loss():
+    list((splicer := Splicer()).saved(printed(5, b"a\n")))
+    assert splicer.losses == ["5 bytes of rank 0's output"]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_spooled_output_is_read_once_and_in_order_whenever_moves_and_checkpoints_come(seed, monkeypatch):
+    monkeypatch.setattr("ebbtide.runtime.transcript.SPOOL_BYTES", 500)
+    draw, store, manifest = random.Random(seed), CheckpointStore(World().blobs, "job"), None
+    workers, owners, lines, storing = [Transcript(1, 1), Transcript(1, 2)], [0, 0, 1], [], []
+    for now in range(601):
+        worker = workers[owners[rank := draw.randrange(3)]]
+        lines.append(worker.add(rank, STDOUT, b"%d\n" % now, now).data)
+        storing += [(worker, taken)] if (taken := worker.take_for_spool()) else []
+        if storing and draw.random() < 0.4:
+            spooler, taken = storing.pop(draw.randrange(len(storing)))
+            spooler.on_spooled(taken, spool(store.blobs, f"jobs/job/output/{now}", taken))
+        if draw.random() < 0.1:
+            packed, owners[rank] = worker.pack(rank), 1 - owners[rank]
+            worker.forget(rank)
+            workers[owners[rank]].unpack(rank, packed)
+        if now % 100 == 0:
+            _, manifest = store.commit(Draft(now, 1, workers[0].cut() + workers[1].cut(), [], manifest, b"", False))
+    assert [one.data for one in read_printed(store, manifest.printed)] == lines

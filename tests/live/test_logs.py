@@ -54,3 +54,23 @@ def test_the_log_of_a_job_that_has_just_ended_is_whole(client):
         job = client.submit(LastWords, workers=2, policy="fixed").id
         assert client.wait(job, 100).state == "completed"
         assert "".join(line.text for line in client.logs(job)).count("last words") == 2
+
+
+class PrintsOn(ebbtide.Job):
+    blocks = 2
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        block.allreduce(0)
+        assert block.index == 0
+        for number in range(20_000):
+            print(f"{number:0900}")
+
+
+def test_a_block_that_prints_on_while_another_fails_leaves_no_gap(client):
+    job = client.submit(PrintsOn, workers=2).id
+    assert client.wait(job, 120).state == "failed"
+    lines = list(client.logs(job))
+    assert not [line.text for line in lines if "missing" in line.text]

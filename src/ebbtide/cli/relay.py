@@ -3,7 +3,6 @@
 import os
 import select
 import threading
-from collections import Counter
 from contextlib import suppress
 
 from ebbtide.cli import output
@@ -28,11 +27,11 @@ class Relay:
         self._client, self._job = client, job
         self._descriptors = {STDOUT: STDERR if all_to_stderr else STDOUT, STDERR: STDERR}
         self._awaits_saving = {stream: not os.isatty(number) for stream, number in self._descriptors.items()}
-        self._written = Counter[tuple[int, int]]()  # of saved output, by rank and stream
+        self._follows = True
         self._failures: list[str] = []
         self._lock = threading.Lock()
         self._readers = [
-            threading.Thread(target=self._copy, args=(saved, True), daemon=True)
+            threading.Thread(target=self._copy, args=(saved,), daemon=True)
             for saved in set(self._awaits_saving.values())
         ]
         for reader in self._readers:
@@ -40,35 +39,28 @@ class Relay:
 
     def finish(self, has_ended: bool) -> list[str]:
         """Copies the rest, and returns what went wrong. The log of a job that is only suspended has no end."""
-        if has_ended:
-            for reader in self._readers:
-                reader.join()
-        elif any(self._awaits_saving.values()):
-            self._copy(saved=True, follow=False)
+        self._follows = has_ended
+        for reader in self._readers:
+            reader.join()
         if self.write_error and not isinstance(self.write_error, BrokenPipeError):
             self._failures.append(f"its output could not be written: {self.write_error.strerror}")
         return [f"{failure}. See `ebbtide logs {self._job}`" for failure in dict.fromkeys(self._failures)]
 
-    def _copy(self, saved: bool, follow: bool) -> None:
+    def _copy(self, saved: bool) -> None:
         try:
-            for entry in self._client.logs(self._job, follow=follow, saved=saved):
+            for entry in self._client.logs(self._job, follow=lambda: self._follows, saved=saved):
                 if entry.rank is None:
-                    if follow and saved == all(self._awaits_saving.values()):  # only a live log marks rollbacks
+                    if saved == all(self._awaits_saving.values()):  # only a live log marks rollbacks
                         say(entry.text.rstrip("\n"))
                 elif saved == self._awaits_saving[entry.stream]:
-                    self._write(entry, entry.rank, saved)
+                    self._write(entry)
         except Exception as error:  # whatever ends this thread, the exit status must not claim that the output is whole
             self._failures.append(f"some of its output is missing: {error}")
 
-    def _write(self, entry: api.LogLine, rank: int, saved: bool) -> None:
+    def _write(self, entry: api.LogLine) -> None:
         with self._lock:
-            data = entry.data
-            if saved:
-                written = self._written[rank, entry.stream]
-                self._written[rank, entry.stream] = max(written, entry.offset + len(data))
-                data = data[max(written - entry.offset, 0) :]
             try:
-                _write_all(self._descriptors[entry.stream], data)
+                _write_all(self._descriptors[entry.stream], entry.data)
             except OSError as error:
                 self.write_error = self.write_error or error
 

@@ -3,24 +3,24 @@
 import logging
 import os
 import secrets
-import signal
 import sys
 import time
 from contextlib import nullcontext, suppress
 from functools import partial
 from http import HTTPStatus
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import TYPE_CHECKING, Any
 
 import click
 
 from ebbtide.cli import output
 from ebbtide.cli.logs import OWN_PREFIX
 from ebbtide.cli.options import WORKERS, json_option, with_client
-from ebbtide.cli.outages import UNKNOWN_END, following
+from ebbtide.cli.outages import UNKNOWN_END, following, holding_up_down
 from ebbtide.cli.relay import Relay, say
 from ebbtide.cli.standard_input import Forwarder, may_never_end, standard_input
+from ebbtide.cli.stop_signals import Signalled, StopSignals
 from ebbtide.cli.submit import job_options, running_user_code, submit_array
-from ebbtide.client import Client, ClientError, RefusedError
+from ebbtide.client import Client, ClientError, RefusedError, UnreachableError
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
@@ -29,12 +29,6 @@ if TYPE_CHECKING:
 INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
 LOOK_EVERY_S = 0.5  # at whether the output can still be written
 EXPLAIN_WAIT_S = 20.0  # a job that is still queued by then says why, and again each time that its wait has tripled
-_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
-
-
-class _Signalled(BaseException):
-    def __init__(self, number: int) -> None:
-        self.number = number
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
@@ -64,34 +58,42 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     if "array" in given:
         return submit_array(client, JobConfig(**given), submission_id, wait=False, parsable=parsable, as_json=as_json)
     key = submission_id or secrets.token_hex(12)  # so that the job has an id even if the reply never comes
-    for number in _STOP_SIGNALS:
-        if signal.getsignal(number) != signal.SIG_IGN:  # as under `nohup`
-            previous = signal.signal(number, _raise_signalled)
-            click.get_current_context().call_on_close(partial(signal.signal, number, previous))
+    signals, may_have_made_it = StopSignals(), False
+    click.get_current_context().with_resource(signals.handled())
     try:
         streams_input = not parsable and may_never_end()
         with nullcontext() if streams_input else standard_input() as stdin, running_user_code():
             config = JobConfig(stdin=stdin, **given)
             folder = None if parsable else ShippedFolder(include=config.include)
             submission = prepare(config)
+            may_have_made_it = _status(client, client.job_id(key)) is None
             job = client.send(with_streamed_input(submission) if streams_input else submission, key)
         if folder is None:
             return click.echo(job.id)
-        sys.exit(_see_through(client, job, folder, as_json))
-    except _Signalled as stop:
-        with suppress(_Signalled):
-            _cancel(client, client.job_id(key))
-        _die_of(stop.number)
+        may_have_made_it = True
+        sys.exit(_see_through(client, job, folder, as_json, signals))
+    except UnreachableError as error:
+        if not may_have_made_it:
+            raise
+        say(str(error))
+        sys.exit(UNKNOWN_END)
+    except Signalled:
+        with suppress(Signalled):
+            if may_have_made_it:
+                _cancel(client, client.job_id(key))
+        signals.die()
 
 
-def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as_json: bool) -> int:
+def _see_through(
+    client: Client, job: api.JobStatus, folder: "ShippedFolder", as_json: bool, signals: StopSignals
+) -> int:
     """Follows the job until it stops, brings its files back, and returns the exit status."""
     say(f"submitted {job.id}")
-    signalled, submitted_at, explain_after_s = None, time.monotonic(), EXPLAIN_WAIT_S
+    submitted_at, explain_after_s = time.monotonic(), EXPLAIN_WAIT_S
     with following(client, job) as (patient, _):
         relay = Relay(patient, job.id, all_to_stderr=as_json)
-        forwarder = Forwarder(patient, job.id)
-        try:
+        forwarder = Forwarder(patient, job.id, signals.has_come)
+        with suppress(Signalled):
             if job.spec.program and job.spec.program.stdin_stream:
                 forwarder.start()
             while not (job.has_stopped or relay.write_error or forwarder.error):
@@ -99,19 +101,22 @@ def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as
                 if job.state == "queued" and (waited_s := time.monotonic() - submitted_at) > explain_after_s:
                     say(f"{job.id} is queued: {job.reason}")
                     explain_after_s = 3 * waited_s
-        except _Signalled as stop:
-            signalled = stop.number
+            signals.first_interrupts = False
+        input_error = None if job.has_stopped else forwarder.error
         if not job.has_stopped:
             job = _cancel(client, job.id) or job
-        if forwarder.error and job.exit_status is None:
-            say(f"its standard input could not be passed on: {forwarder.error}")
+        if input_error and job.exit_status is None:
+            say(f"its standard input could not be passed on: {input_error}")
+        on_input = [] if job.state == "completed" else forwarder.cut()
         if not job.has_stopped:
-            return _die_of(signalled) if signalled else UNKNOWN_END
-        failures = relay.finish(job.state in api.ENDED) + _bring_back(patient, job.id, folder)
-    for remark in *failures, *_remarks_on_end(job):
+            return signals.die() if signals.first else UNKNOWN_END
+        with holding_up_down(patient, job):
+            failures = relay.finish(job.state in api.ENDED) + _bring_back(patient, job.id, folder)
+    on_end = _remarks_on_end(job)
+    for remark in *failures, *(on_input if on_end else ()), *on_end:
         say(remark)
-    if signalled or isinstance(relay.write_error, BrokenPipeError):
-        _die_of(signalled or signal.SIGPIPE)
+    if signals.first or isinstance(relay.write_error, BrokenPipeError):
+        signals.die()
     if as_json:
         output.print_json(job)
     if job.state == "completed":
@@ -119,16 +124,24 @@ def _see_through(client: Client, job: api.JobStatus, folder: "ShippedFolder", as
     return job.exit_status or (1 if job.state in api.ENDED else UNKNOWN_END)
 
 
+def _status(client: Client, job: str) -> api.JobStatus | None:
+    try:
+        return client.job(job)
+    except RefusedError as error:
+        if error.status != HTTPStatus.NOT_FOUND:
+            raise
+        return None
+
+
 def _cancel(client: Client, job: str) -> api.JobStatus | None:
     """None if the job was never made, or may still run. In the second case it says so."""
     try:
-        if (status := client.job(job)).state in api.ENDED:
+        if (status := _status(client, job)) is None or status.has_stopped:
             return status
         say(f"cancelling {job}, which saves its work first")
         return client.cancel(job)
-    except (ClientError, _Signalled) as error:
-        if not (isinstance(error, RefusedError) and error.status == HTTPStatus.NOT_FOUND):
-            say(f"{job} may still be running, and billed. End it with `ebbtide cancel {job}`")
+    except (ClientError, Signalled):
+        say(f"{job} may still be running, and billed. End it with `ebbtide cancel {job}`")
         return None
 
 
@@ -139,7 +152,7 @@ def _bring_back(client: Client, job: str, folder: "ShippedFolder") -> list[str]:
         outcome = client.bring_back(job, folder)
     except ClientError as error:
         return [f"its files could not be brought back: {error}", advice]
-    except _Signalled:
+    except Signalled:
         say(f"not all files have been brought back; {advice}")
         raise
     for remark in outcome.remarks:
@@ -155,15 +168,3 @@ def _remarks_on_end(job: api.JobStatus) -> list[str]:
         return [job.how_to_resume] if job.saved else []
     cause = (job.error or job.reason).rstrip()
     return [f"{job.id} {job.state}" + (f": {cause}" if cause else ""), job.how_to_resume]
-
-
-def _raise_signalled(number: int, _: object) -> NoReturn:
-    raise _Signalled(number)
-
-
-def _die_of(number: int) -> NoReturn:
-    """A shell goes on with its script after Ctrl-C unless the command has really died of the signal."""
-    if number != signal.SIGQUIT:  # which would dump core
-        signal.signal(number, signal.SIG_DFL)
-        signal.raise_signal(number)
-    sys.exit(128 + number)

@@ -1,16 +1,15 @@
 """Takes the standard input of a command that runs an MPI program."""
 
 import contextlib
+import fcntl
 import os
 import select
-import shutil
 import stat
 import sys
 import tempfile
 import threading
 import time
 from collections.abc import Iterator
-from itertools import chain
 
 from ebbtide.base.text import size_text
 from ebbtide.cli import output
@@ -19,52 +18,75 @@ from ebbtide.protocol.data import INPUT_PIECE_BYTES
 
 SLOW_INPUT_S = 2.0
 GATHER_S = 0.25  # what a pipe gives within this time is sent as one piece
+SIGNAL_S = 0.5  # a signal that has ended the pipe's writer reaches this command within this time
 MOST_STREAMED_BYTES = 1 << 30  # or `yes | ebbtide run` would fill the store
 
 
 @contextlib.contextmanager
 def standard_input() -> Iterator[str | None]:
     """Yields a file with all of it, since a rank that is rolled back reads a part of it again."""
-    if sys.stdin is None or sys.stdin.isatty():
+    if not _is_readable() or sys.stdin.isatty():
         yield None
         return
     waiting = "ebbtide: waiting for the end of standard input. If the program reads none, add `< /dev/null`."
     (remark := threading.Timer(SLOW_INPUT_S, output.remark, [waiting])).start()
     with tempfile.NamedTemporaryFile(prefix="ebbtide-stdin-") as copy:
         try:
-            shutil.copyfileobj(sys.stdin.buffer, copy)
+            copy.writelines(iter(_next_piece, b""))
         finally:
             remark.cancel()
         copy.flush()
         yield copy.name if os.path.getsize(copy.name) else None
 
 
+def _is_readable() -> bool:
+    """`nohup` puts a descriptor that is open only for writing in the place of a terminal."""
+    if sys.stdin is None or stat.S_ISDIR(os.fstat(0).st_mode):
+        return False
+    return fcntl.fcntl(0, fcntl.F_GETFL) & (os.O_ACCMODE | os.O_PATH) in (os.O_RDONLY, os.O_RDWR)
+
+
 def may_never_end() -> bool:
     """Whether standard input is a pipe or a socket to which somebody can still write."""
-    if sys.stdin is None or stat.S_IFMT(os.fstat(0).st_mode) not in (stat.S_IFIFO, stat.S_IFSOCK):
+    if not _is_readable() or stat.S_IFMT(os.fstat(0).st_mode) not in (stat.S_IFIFO, stat.S_IFSOCK):
         return False
     (closing := select.poll()).register(0, select.POLLHUP | select.POLLRDHUP)
     return not closing.poll(GATHER_S * 1000)
 
 
 class Forwarder:
-    """Sends standard input to a running job, as it comes."""
+    """Sends standard input to a running job, as it comes.
 
-    def __init__(self, client: Client, job: str) -> None:
+    Ctrl-C ends a pipe's writer too, so the pipe's end counts as the input's only if the command is not `signalled`.
+    """
+
+    def __init__(self, client: Client, job: str, signalled: threading.Event) -> None:
         self.error: Exception | None = None  # after which the job would wait for its input for ever
-        self._client, self._job = client, job
+        self._client, self._job, self._signalled = client, job, signalled
+        self._offset, self._is_open = 0, False
 
     def start(self) -> None:
+        self._is_open = True
         threading.Thread(target=self._forward, daemon=True).start()
 
+    def cut(self) -> list[str]:
+        """Tells the job, which may be resumed, that no more will come. Returns what the user must know of that."""
+        if not self._is_open:
+            return []
+        with contextlib.suppress(ClientError):  # the job's log then names its wait
+            self._client.with_patience(0).send_input(self._job, self._offset, b"", cut=True)
+        return ["its standard input had not ended, so if it is resumed, it cannot read beyond what was sent"]
+
     def _forward(self) -> None:
-        offset = 0
         try:
-            for piece in chain(iter(_next_piece, b""), [b""]):
-                if offset + len(piece) > MOST_STREAMED_BYTES:
+            for piece in iter(_next_piece, b""):
+                if self._offset + len(piece) > MOST_STREAMED_BYTES:
                     raise ClientError(f"a pipe may give {size_text(MOST_STREAMED_BYTES)} at most; use `< FILE`")
-                self._client.send_input(self._job, offset, piece)
-                offset += len(piece)
+                self._client.send_input(self._job, self._offset, piece)
+                self._offset += len(piece)
+            if not self._signalled.wait(SIGNAL_S):
+                self._client.send_input(self._job, self._offset, b"")
+                self._is_open = False
         except (ClientError, OSError) as error:
             self.error = error
 

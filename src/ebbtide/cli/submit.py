@@ -3,8 +3,8 @@
 import contextlib
 import sys
 import threading
-from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, Any, get_args
 
 import click
 from msgspec import structs
@@ -26,7 +26,7 @@ from ebbtide.cli.options import (
     reference_time_option,
     with_client,
 )
-from ebbtide.cli.outages import following
+from ebbtide.cli.outages import exiting_if_unreachable, following, holding_up_down
 from ebbtide.cli.output import Bar
 from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.status import size
@@ -36,7 +36,7 @@ from ebbtide.protocol import api
 if TYPE_CHECKING:
     from ebbtide.client.submission import JobConfig
 
-LAST_LOGS_S = 2.0
+LOOK_AT_ALL_S = 2.0  # for those that have ended, among several jobs
 RESULT_LINES = 20
 
 include_option = click.option(
@@ -176,7 +176,7 @@ def submit_array(
     for job in () if as_json else jobs:
         click.echo(job.id if parsable else f"Submitted {job.id} ({output.one_line(job.name)}).")
     if wait:
-        _finish_all(client, [job.id for job in jobs], as_json)
+        _finish_all(client, jobs, as_json)
     elif as_json:
         output.print_json(jobs)
 
@@ -190,20 +190,33 @@ def wait(client: Client, jobs: tuple[str, ...], as_json: bool) -> None:
 
     For several jobs, or a pattern such as 'case-*', it prints a line for each, and all must complete.
     """
-    chosen = client.select(*jobs)
-    if len(jobs) > 1 or chosen != list(jobs):
-        return _finish_all(client, [client.job(job).id for job in chosen], as_json)
-    with following(client, jobs[0]) as (_, status):
-        finish(client, status, as_json=as_json, show_result=True)
+    with exiting_if_unreachable(", ".join(jobs)):
+        chosen = client.select(*jobs)
+        if len(jobs) > 1 or chosen != list(jobs):
+            return _finish_all(client, [client.job(job) for job in chosen], as_json)
+        finish(client, client.job(jobs[0]), as_json=as_json, show_result=True)
 
 
-def _finish_all(client: Client, ids: list[str], as_json: bool) -> None:
-    jobs = []
-    for id in ids:
-        with following(client, id) as (patient, _):
-            jobs.append(job := patient.wait(id))
-        cause = f": {job.reason}" if job.reason else "."
+def _as_they_stop(client: Client, jobs: list[api.JobStatus]) -> Iterator[api.JobStatus]:
+    """Watches them all at once, since the cluster may delete one that has ended while another still runs."""
+    waited = {job.id: job for job in jobs}
+    while waited:
+        yield from (waited.pop(job.id) for job in list(waited.values()) if job.has_stopped)
+        if first := next(iter(waited.values()), None):
+            with following(client, first) as (patient, _):
+                with contextlib.suppress(TimeoutError):
+                    waited[first.id] = patient.wait(first.id, LOOK_AT_ALL_S)
+                going = {job.id for job in patient.jobs(set(get_args(api.JobState)) - api.ENDED) if not job.has_stopped}
+                stopped = [job.id for job in waited.values() if not (job.has_stopped or job.id in going)]
+                waited |= {id: patient.job(id, wait_s=0.01) for id in stopped}  # a wait holds up `down`
+
+
+def _finish_all(client: Client, jobs: list[api.JobStatus], as_json: bool) -> None:
+    ended = {}
+    for job in _as_they_stop(client, jobs):
+        ended[job.id], cause = job, f": {job.reason}" if job.reason else "."
         output.remark(output.one_line(f"{job.id} ({job.name}) {job.state}{cause}"))
+    jobs = [ended[job.id] for job in jobs]
     if as_json:
         output.print_json(jobs)
     completed = sum(job.state == "completed" for job in jobs)
@@ -243,20 +256,27 @@ def finish(client: Client, job: api.JobStatus, *, as_json: bool, show_result: bo
 
 
 def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
+    def follows() -> bool:
+        """The log of a job that is only suspended has no end."""
+        return job.state in api.ENDED or not job.has_stopped
+
     with Bar(job.name) as bar:
-        relay = threading.Thread(target=_print_logs, args=(client, job.id, bar), daemon=True)
+        relay = threading.Thread(target=_print_logs, args=(client, job.id, bar, follows), daemon=True)
         relay.start()
         while not job.has_stopped:
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
             running += f"; {job.late}" if job.late else ""
             bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")
             job = client.job(job.id, wait_s=0.5)
-        relay.join(LAST_LOGS_S)
+        with holding_up_down(client, job):
+            relay.join()
     return job
 
 
-def _print_logs(client: Client, job: str, bar: Bar) -> None:
-    with contextlib.suppress(ClientError):  # the main thread gets the same error, and reports it
-        for entry in client.logs(job, follow=True):
-            text = output.plain(entry.text.rstrip("\n"))
+def _print_logs(client: Client, job: str, bar: Bar, follows: Callable[[], bool]) -> None:
+    try:
+        for entry in client.logs(job, follow=follows):
+            text = output.plain(entry.text.removesuffix("\n"))
             bar.say(text if entry.seat is not None else "ebbtide: " + text.partition("\n")[0])
+    except ClientError as error:
+        bar.say(f"ebbtide: some of its log is missing: {error}")

@@ -6,7 +6,7 @@ import math
 import re
 import secrets
 import time
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from functools import cache, partial
 from pathlib import Path
@@ -20,7 +20,7 @@ from ebbtide.base.history import History
 from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.client.access import Access, find_cluster, new_client_file, read_access
 from ebbtide.client.data import DataCalls
-from ebbtide.client.errors import ClientError, RefusedError
+from ebbtide.client.errors import ClientError, RefusedError, UnreachableError
 from ebbtide.client.logs import LogReader
 from ebbtide.client.transport import POLL_S, Transport, job_path, parse, plain_value
 from ebbtide.job.packages import Packages, differences
@@ -53,6 +53,10 @@ class Client(DataCalls):
     def connect(cls, place: Path | str | None = None, *, patience_s: float = PATIENCE_S) -> Self:
         """`place` is a cluster's directory, its TOML file or its client.json. By default, as for the commands."""
         return cls(read_access(find_cluster(place)), patience_s=patience_s)
+
+    def set_patience(self, patience_s: float) -> None:
+        """For this client's later calls, in all threads."""
+        self._transport.patience_s = patience_s
 
     def with_patience(self, patience_s: float) -> Self:
         """A client of the same cluster that gives up after this long. It needs no closing of its own."""
@@ -146,11 +150,14 @@ class Client(DataCalls):
         options = {key: str(value) if isinstance(value, Path) else value for key, value in options.items()}
         return self.submit_config(JobConfig(command=list(map(str, command)), workers=ranks, **options), submission_id)
 
-    def send_input(self, job: str, offset: int, data: bytes) -> None:
-        """Adds to the standard input of a program that has a `stdin_stream`. No data ends it."""
+    def send_input(self, job: str, offset: int, data: bytes, *, cut: bool = False) -> None:
+        """Adds to the standard input of a program that has a `stdin_stream`. No data ends it.
+
+        `cut` says instead that the rest will never come. The job then fails if it tries to read on.
+        """
         from ebbtide.protocol.data import InputPiece  # brings in NumPy, which most commands do without
 
-        body = msgspec.json.encode(InputPiece(offset, data))
+        body = msgspec.json.encode(InputPiece(offset, data, cut))
         self._transport.request("POST", job_path(job, "stdin"), body, _checked_key(None), POLL_S)
 
     def submit_config(self, config: "JobConfig", submission_id: str | None = None) -> api.JobStatus:
@@ -252,6 +259,9 @@ class Client(DataCalls):
         try:
             with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
                 job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
+        except UnreachableError as error:
+            made = f"The job may have been made, as {self.job_id(key)}; `--submission-id {key}` makes no second one"
+            raise UnreachableError(f"{error}. {made}") from None
         except RefusedError as error:
             if error.code != api.DIFFERENT_JOB or not (older := as_packed_by_0_2(submission)):
                 raise
@@ -310,10 +320,13 @@ class Client(DataCalls):
             job = status.id  # its name may pass to a newer job
         return status
 
-    def logs(self, job: str, *, follow: bool = False, saved: bool = False) -> Iterator[api.LogLine]:
+    def logs(
+        self, job: str, *, follow: bool | Callable[[], bool] = False, saved: bool = False
+    ) -> Iterator[api.LogLine]:
         """What the job has printed, each line once, among Ebbtide's remarks.
 
         With `follow` it goes on to the job's end. After a rollback, which it marks, unsaved lines then come again.
+        A function in its place is asked about once a second whether to go on.
         With `saved` a rank's line comes only once it is saved or the job has ended, so none comes twice.
         """
         yield from LogReader(self._transport, self.job(job), follow, saved)

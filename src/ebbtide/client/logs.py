@@ -5,15 +5,16 @@ holds all that the ranks printed up to the last save or fast copy. `Splicer` joi
 """
 
 import heapq
+import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from itertools import chain
-from typing import TYPE_CHECKING
+from typing import IO, TYPE_CHECKING
 
 import msgspec
 
 from ebbtide.client.errors import ClientError, DamagedDataError, UnreachableError
-from ebbtide.client.splicer import Splicer, remark
+from ebbtide.client.splicer import LINE_BYTES, Splicer, remark
 from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.protocol import api
 
@@ -22,15 +23,18 @@ if TYPE_CHECKING:
     from ebbtide.store.checkpoint_reader import CheckpointReader
     from ebbtide.store.manifest import Shelf
 
+ASK_EVERY_S = 1.0  # whether the caller still wants to follow
 STORE_PATIENCE_S = 3.0  # a live reader then goes on without the store, since the log may say what is wrong with that
 
 
 class LogReader:
     """One call of `Client.logs`."""
 
-    def __init__(self, transport: Transport, job: api.JobStatus, follow: bool, saved_only: bool) -> None:
+    def __init__(
+        self, transport: Transport, job: api.JobStatus, follow: bool | Callable[[], bool], saved_only: bool
+    ) -> None:
         self._transport, self._job, self._follow, self._saved_only = transport, job, follow, saved_only
-        self._splicer = Splicer()
+        self._splicer = Splicer(never_repeats=saved_only)
         self._checkpoint = self._copy = ""  # the last whose output was read
         self._shelves: list[Shelf] = []  # the saved ones that were read
         self._copied: SavedPrintouts | None = None  # the copy that was read since
@@ -39,6 +43,11 @@ class LogReader:
 
     def __iter__(self) -> Iterator[api.LogLine]:
         """If a part cannot be read, the error comes after all the rest."""
+        yield from _with_long_lines_together(self._entries())
+        if (losses := self._losses or self._splicer.losses) or self._trouble:
+            raise self._trouble or DamagedDataError(losses)
+
+    def _entries(self) -> Iterator[api.LogLine]:
         for page, is_last in self._pages():
             self._splicer.hold([line.printout for line in page.lines if line.rank is not None])
             self._splicer.is_over, self._splicer.can_save = page.ended, not page.is_unsavable
@@ -49,15 +58,16 @@ class LogReader:
             others = (line for line in page.lines if line.rank is None)
             yield from heapq.merge(others, printed, key=lambda line: line.at)
         yield from self._splicer.unfinished_lines()
-        if self._trouble or self._losses:
-            raise self._trouble or DamagedDataError(self._losses)
 
     def _pages(self) -> Iterator[tuple[api.Logs, bool]]:
         """Yields each page, and whether it is the last. It waits for the last lines of a job that has just ended."""
         page = self._page(0, 0.0)
         while not page.ended and (self._follow or self._job.state in api.ENDED):
             yield page, False
-            page = self._page(page.next, POLL_S)
+            if callable(self._follow) and not self._follow():
+                page = self._page(page.next, 0.0)
+                break
+            page = self._page(page.next, ASK_EVERY_S if callable(self._follow) else POLL_S)
         yield page, True
 
     def _page(self, after: int, wait_s: float) -> api.Logs:
@@ -133,3 +143,28 @@ class LogReader:
         # A later attempt deletes these pieces, so their loss is no damage.
         unsaved = read_printed(reader, [Shelf(0, stored.unsaved)])
         self._splicer.hold([found for found in unsaved if not isinstance(found, Exception)])
+
+
+def _with_long_lines_together(entries: Iterator[api.LogLine]) -> Iterator[api.LogLine]:
+    """The parts of a long line wait in a file until it ends, so that no other rank's output comes between them."""
+    begun: dict[tuple[int | None, int], tuple[api.LogLine, IO[bytes]]] = {}
+
+    def parts(first: api.LogLine, file: IO[bytes]) -> Iterator[api.LogLine]:
+        with file:
+            offset = first.offset + file.seek(0)
+            while data := file.read(LINE_BYTES):
+                yield api.LogLine.of(msgspec.structs.replace(first.printout, offset=offset, data=data))
+                offset += len(data)
+
+    for entry in entries:
+        if (stream := (entry.rank, entry.stream)) in begun:
+            first, file = begun[stream]
+            if "\n" in entry.text or entry.offset != first.offset + file.tell():
+                yield from parts(*begun.pop(stream))
+        if entry.text.endswith("\n") or (stream not in begun and len(entry.data) < LINE_BYTES):
+            yield entry
+        else:
+            begun[stream] = begun.get(stream) or (entry, tempfile.SpooledTemporaryFile(LINE_BYTES))  # noqa: SIM115
+            begun[stream][1].write(entry.data)
+    for first, file in begun.values():
+        yield from parts(first, file)

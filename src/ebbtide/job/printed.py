@@ -6,6 +6,7 @@ from typing import Self
 from msgspec import Struct, structs
 
 STDOUT, STDERR = 1, 2
+SPOOLED = 0  # in place of a stream: the data is a reference to a stored list of the rank's records
 
 
 class Printout(Struct, frozen=True, array_like=True, gc=False):

@@ -178,7 +178,7 @@ class Drop:
 
 @dataclass(frozen=True)
 class Throttle:
-    """While this is on, a Python job's ranks get no further than their next `emit`: the store is far behind."""
+    """While this is on, ranks wait at their next `emit`, or once their pipe is full: the store is far behind."""
 
     is_on: bool
 

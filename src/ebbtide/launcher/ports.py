@@ -5,9 +5,11 @@ import io
 import os
 import re
 import socket
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from itertools import count
 
 from msgspec import Struct
 
@@ -21,9 +23,12 @@ from ebbtide.launcher.hooks import HOOKS_FD, Hooks
 from ebbtide.launcher.interface import Printed
 from ebbtide.launcher.settings import Settings
 from ebbtide.launcher.streams import Input, Output
+from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.store.blobs import BlobsError
+from ebbtide.store.streamed_input import NoMoreInputError
 
 INPUT_POLL_S = 1.0
+NAMED_INPUT_POLLS = 20  # the log names a wait for input that lasts this long
 STACK_POLL_S = 0.05
 _PIPE_BYTES = 1 << 16
 
@@ -53,7 +58,8 @@ class Ports:
         self._loop = asyncio.get_running_loop()
         self.hooks, self._on_fabric = hooks, on_fabric
         self.fabric = Port(rank, settings.spec.blocks, saved.fabric)
-        self._input = Input(partial(_read_input, settings, rank), saved.input_offset, background)
+        self._has_named_wait = False
+        self._input = Input(partial(self._read_input, settings, rank), saved.input_offset, background)
         self._outputs = {stream: Output(partial(printed, stream)) for stream in (1, 2)}
         self._stacks = bytearray()  # those that a Python job's rank has written as it crashed, or when asked
         self._outputs |= {HOOKS_FD + 1: Output(self._stacks.extend)} if hooks else {}
@@ -98,6 +104,11 @@ class Ports:
         for output in self._outputs.values():
             await output.until_unused()
 
+    def throttle(self, is_on: bool) -> None:
+        for port in self._outputs[1], self._outputs[2], self.hooks:
+            if port:
+                port.throttle(is_on)
+
     def flush_output(self) -> None:
         for output in self._outputs.values():
             output.flush()
@@ -116,16 +127,28 @@ class Ports:
         for event in self.fabric.read():
             self._on_fabric(event)
 
+    async def _read_input(self, settings: Settings, rank: int, offset: int) -> bytes:
+        """Only rank 0 of a program has any standard input."""
+        program = settings.spec.program if rank == 0 else None
+        if program and program.stdin:
+            with io.FileIO(settings.code / program.stdin) as file:
+                return os.pread(file.fileno(), _PIPE_BYTES, offset)
+        return await self._await_piece(settings, offset) if program and program.stdin_stream else b""
 
-async def _read_input(settings: Settings, rank: int, offset: int) -> bytes:
-    """Only rank 0 of a program has any standard input."""
-    program = settings.spec.program if rank == 0 else None
-    if program and program.stdin:
-        with io.FileIO(settings.code / program.stdin) as file:
-            return os.pread(file.fileno(), _PIPE_BYTES, offset)
-    while program and program.stdin_stream:
-        with suppress(BlobsError):
-            if (data := await asyncio.to_thread(settings.read_streamed_input, offset)) is not None:
-                return data
-        await asyncio.sleep(INPUT_POLL_S)
-    return b""
+    async def _await_piece(self, settings: Settings, offset: int) -> bytes:
+        """Input that cannot come fails the job only once the rank asks for it, since many programs read none."""
+        was_awaited, polls = False, count(1)
+        while True:
+            try:
+                if (data := await asyncio.to_thread(settings.read_streamed_input, offset)) is not None:
+                    return data
+            except BlobsError:
+                pass
+            except NoMoreInputError as error:  # it must show twice, since a listing can miss a new piece
+                if (is_awaited := await self._input.is_awaited()) and was_awaited:
+                    raise CannotGoOn(f"rank 0 waits for standard input that {error}") from None
+                was_awaited = is_awaited
+            if next(polls) % NAMED_INPUT_POLLS == 0 and not self._has_named_wait and await self._input.is_awaited():
+                print("ebbtide: rank 0 waits for standard input from the command that submitted it", file=sys.stderr)
+                self._has_named_wait = True
+            await asyncio.sleep(INPUT_POLL_S)

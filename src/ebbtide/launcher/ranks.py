@@ -111,8 +111,8 @@ class ProcessRanks:
                 for rank in ranks:
                     run(self._drop(self._packed.pop(rank)))
             case interface.Throttle(is_on):
-                for hooks in filter(None, (resident.hooks for resident in residents.values())):
-                    hooks.throttle(is_on)
+                for resident in residents.values():
+                    resident.ports.throttle(is_on)
             case interface.Halt():
                 for resident in residents.values():
                     resident.dismiss()

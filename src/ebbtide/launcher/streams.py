@@ -7,10 +7,14 @@ import os
 import struct
 import termios
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from pathlib import Path
 
+from ebbtide.base import linux
 from ebbtide.launcher.background import Background
 
 LONGEST_LINE_BYTES = 1 << 16  # a longer one is passed on in parts
+_READING_CALLS = ("0", "19", "275", "276", "327")  # read, readv, splice, tee and preadv2
 
 
 class Input:
@@ -20,7 +24,7 @@ class Input:
         self._loop, self._fed = asyncio.get_running_loop(), offset
         self.theirs, ours = os.pipe()
         os.set_blocking(ours, False)
-        self._ours = io.FileIO(ours, "w")
+        self._ours, self._inode = io.FileIO(ours, "w"), os.fstat(ours).st_ino
         self._feeding = background.run(self._feed(read))
 
     @property
@@ -28,6 +32,19 @@ class Input:
         """How much a frozen rank has read."""
         unread: int = struct.unpack("i", fcntl.ioctl(self.theirs, termios.FIONREAD, bytes(4)))[0]
         return self._fed - unread
+
+    async def is_awaited(self) -> bool:
+        """Whether the rank has read all that it was fed, and one of its threads is in a call to read more."""
+        return not self._ours.closed and self.offset == self._fed and await asyncio.to_thread(self._is_being_read)
+
+    def _is_being_read(self) -> bool:
+        pipe = f"pipe:[{self._inode}]"
+        for thread in (thread for pid in linux.with_descendants(os.getpid()) for thread in linux.threads(pid)):
+            with suppress(OSError, ValueError):  # it has ended, or is running
+                number, descriptor, *_ = Path(f"/proc/{thread}/syscall").read_text().split()
+                if number in _READING_CALLS and os.readlink(f"/proc/{thread}/fd/{int(descriptor, 16)}") == pipe:
+                    return True
+        return False
 
     def close(self) -> None:
         self._loop.call_soon(self._feeding.cancel)  # by when it has begun, or its coroutine would never be awaited
@@ -81,6 +98,15 @@ class Output:
         self._unfinished = text[cut:]
         if cut:
             self._on_lines(text[:cut])
+
+    def throttle(self, is_on: bool) -> None:
+        """Meanwhile the rank waits once the pipe is full."""
+        if self._has_ended.is_set():
+            return
+        if is_on:
+            self._loop.remove_reader(self._ours)
+        else:
+            self._loop.add_reader(self._ours, self._read)
 
     async def until_unused(self) -> None:
         """Returns once no process can write to the stream any more."""

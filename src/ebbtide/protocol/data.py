@@ -71,3 +71,4 @@ class InputPiece(Struct, frozen=True):
 
     offset: int
     data: bytes  # empty at the end of the input
+    cut: bool = False  # in place of a piece: the sender has stopped, and the input will never end

@@ -1,15 +1,14 @@
 """Holds what a worker's ranks have printed, until a checkpoint takes it. It has no I/O and no clock."""
 
 import heapq
-from collections import deque
 
 from msgspec import Struct, msgpack
 
-from ebbtide.job.printed import Printout
+from ebbtide.job.printed import SPOOLED, Printout
 from ebbtide.store.manifest import Piece
 from ebbtide.store.printed import as_pieces
 
-UNSAVED_BYTES = 256 << 20  # the most that one worker holds. Beyond it the oldest goes, and readers mark the gap
+SPOOL_BYTES = 16 << 20  # once a worker holds this much, it goes to the store without waiting for a checkpoint
 _RECORD_BYTES = 128  # about what a `Printout` takes in memory, beside its data
 
 
@@ -29,8 +28,9 @@ class Transcript:
     def __init__(self, attempt: int, task: int) -> None:
         self._attempt, self._task = attempt, task
         self._positions: dict[int, _Position] = {}
-        self._uncut: deque[Printout] = deque()  # by time
-        self._uncut_bytes = 0
+        self._uncut: list[Printout] = []  # by time
+        self._unspooled: list[Printout] = []  # those of them that are neither in the store nor on their way
+        self._unspooled_bytes = 0
         self._last_cut: list[Piece] = []
 
     def add(self, rank: int, stream: int, data: bytes, unix_time: float) -> Printout:
@@ -41,15 +41,28 @@ class Transcript:
         printout = Printout(rank, stream, position.offsets.get(stream, 0), data, position.at, self._attempt, self._task)
         position.offsets[stream] = printout.end
         self._uncut.append(printout)
-        self._uncut_bytes += _weight(printout)
-        while self._uncut_bytes > UNSAVED_BYTES:
-            self._uncut_bytes -= _weight(self._uncut.popleft())
+        self._unspooled.append(printout)
+        self._unspooled_bytes += weight(printout)
         return printout
+
+    def take_for_spool(self) -> list[Printout]:
+        """Empty until there is enough. The records are still held, so a checkpoint or a move never waits for them."""
+        if self._unspooled_bytes < SPOOL_BYTES:
+            return []
+        taken, self._unspooled, self._unspooled_bytes = self._unspooled, [], 0
+        return taken
+
+    def on_spooled(self, taken: list[Printout], references: list[Printout]) -> None:
+        """A rank's records are either all still here, or have all left with a checkpoint or with the rank."""
+        stored = set(map(id, taken))
+        ranks = {one.rank for one in self._uncut if id(one) in stored}
+        kept = [one for one in self._uncut if id(one) not in stored] + [one for one in references if one.rank in ranks]
+        self._hold(sorted(kept, key=lambda one: one.at), self._unspooled)
 
     def cut(self) -> list[Piece]:
         """Takes all output for the worker's part of a checkpoint. Call it at the boundary, before any `pack`."""
         self._last_cut = as_pieces(list(self._uncut))
-        self._hold([])
+        self._hold([], [])
         return list(self._last_cut)
 
     def pack(self, rank: int) -> bytes:
@@ -60,20 +73,21 @@ class Transcript:
     def unpack(self, rank: int, packed: bytes) -> None:
         """The rank has arrived, or is restored. One that starts afresh needs no call."""
         self._positions[rank], printouts = msgpack.decode(packed, type=_Packed)
-        self._hold(list(heapq.merge(self._uncut, printouts, key=lambda one: one.at)))
+        unspooled = self._unspooled + [one for one in printouts if one.stream != SPOOLED]
+        self._hold(list(heapq.merge(self._uncut, printouts, key=lambda one: one.at)), unspooled)
 
     def forget(self, rank: int) -> None:
         """The rank has been packed for a move."""
         self._positions.pop(rank, None)
-        self._hold([one for one in self._uncut if one.rank != rank])
+        self._hold(*([one for one in held if one.rank != rank] for held in (self._uncut, self._unspooled)))
 
     def unsaved(self) -> list[Piece]:
         """For `store_unsaved`, when the job fails. It has the last cut too, whose checkpoint may never be whole."""
         return self._last_cut + as_pieces(list(self._uncut))
 
-    def _hold(self, printouts: list[Printout]) -> None:
-        self._uncut, self._uncut_bytes = deque(printouts), sum(map(_weight, printouts))
+    def _hold(self, uncut: list[Printout], unspooled: list[Printout]) -> None:
+        self._uncut, self._unspooled, self._unspooled_bytes = uncut, unspooled, sum(map(weight, unspooled))
 
 
-def _weight(printout: Printout) -> int:
+def weight(printout: Printout) -> int:
     return len(printout.data) + _RECORD_BYTES

@@ -29,6 +29,7 @@ from ebbtide.protocol.api import (
     ScaleStatus,
     Share,
 )
+from ebbtide.protocol.data import InputPiece
 
 MAX_SHARES = 100  # users, for one job
 _NO_CHANGE = Resume()
@@ -159,6 +160,17 @@ class Commands:
                 steering.share(job, now, user, share.allow)
 
         return self._job_of(self._intake.once(now, key, f"share {name} {share}", carry_out))
+
+    def admit_input(self, now: float, key: str, name: str, piece: InputPiece) -> Job:
+        """Only a refusal is recorded. A pipe sends several pieces a second, and the store itself knows a repeat."""
+
+        def check(_: KeyRecord) -> None:
+            job = self._writable(name)
+            if (job.ended and not piece.cut) or not (job.spec.program and job.spec.program.stdin_stream):
+                raise ConflictError(f"job {job.id} takes no more input")
+
+        self._intake.once(now, key, f"stdin {name} {piece.offset}", check)
+        return self.find(name)
 
     def _awaited_by(self, job: Job) -> list[Job]:
         """Those that are archived must have been loaded for this command."""

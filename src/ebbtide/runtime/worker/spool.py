@@ -1,4 +1,4 @@
-"""Sends large emitted values straight to the store, so that they do not pile up until a checkpoint.
+"""Sends large emitted values and long printed output to the store, so that they do not pile up until a checkpoint.
 
 What a checkpoint then carries is a reference to the stored bytes. A record keeps its own bytes until they are durable,
 so a checkpoint or a move may take it at any moment, and never has to wait for the spool.
@@ -7,12 +7,15 @@ so a checkpoint or a move may take it at any moment, and never has to wait for t
 from collections.abc import Callable
 
 from ebbtide.job.output import Emitted
+from ebbtide.job.printed import Printout
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.store_io import BackgroundStore
+from ebbtide.runtime.transcript import Transcript, weight
 from ebbtide.store.checkpoint import CheckpointStore, output_key
 from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, Span, as_reference, put_chunked
+from ebbtide.store.printed import spool
 
-MOST_STORING_BYTES = 128 << 20  # while more than this is on its way to the store, the worker's ranks wait to emit
+MOST_STORING_BYTES = 128 << 20  # while more than this is on its way to the store, the worker's ranks wait
 
 
 class Spool:
@@ -38,6 +41,19 @@ class Spool:
         io.start(store)
         self._count(size)
 
+    def add_printed(self, transcript: Transcript, iteration: int) -> None:
+        if not (taken := transcript.take_for_spool()):
+            return
+        io, size = self._store_io, sum(map(weight, taken))
+        key = output_key(self._order.job, iteration + 1, self._order.term)
+
+        def on_stored(references: list[Printout]) -> None:
+            transcript.on_spooled(taken, references)
+            self._count(-size)
+
+        io.start(lambda _: io.answer(on_stored, spool(io.retrying_store(), key, taken)))
+        self._count(size)
+
     def forget_waiting(self) -> None:
         """A checkpoint has taken every record as it was."""
         self._waiting = []
@@ -51,6 +67,6 @@ class Spool:
 
     def _count(self, more_bytes: int) -> None:
         self._storing_bytes += more_bytes
-        if self.is_full != (self._storing_bytes > MOST_STORING_BYTES):
-            self.is_full = not self.is_full
+        was_full, self.is_full = self.is_full, self._storing_bytes > MOST_STORING_BYTES
+        if was_full or self.is_full:  # a rank may have arrived since the others were told
             self._throttle(self.is_full)

@@ -48,6 +48,11 @@ class UserCommands:
             old = users.records[self.known_user(name)]
             if renew and old.serial is None:
                 raise ConflictError(f"{name} has been revoked; `ebbtide users add {name}` lets them in again")
+            if renew and name == self._intake.caller.name:
+                raise ConflictError(
+                    "a lost reply would leave you with no token; renew yours with the cluster's client.json, "
+                    "or ask another operator"
+                )
             return structs.replace(old, serial=users.new_serial() if renew else None)
 
         return self._write_user(now, key, f"{'renew' if renew else 'revoke'} {user}", user, replaced)

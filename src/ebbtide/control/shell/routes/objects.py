@@ -28,7 +28,7 @@ from ebbtide.protocol.data import (
     SavedCheckpoint,
     SavedPrintouts,
 )
-from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, check_key
+from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobError, StoreFullError, check_key
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.legacy.files import StoredFiles, list_files
@@ -36,7 +36,7 @@ from ebbtide.store.marks import check_mark
 from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.removed_files import removed_to_fetch
-from ebbtide.store.streamed_input import store_piece
+from ebbtide.store.streamed_input import mark_cut, store_piece
 from ebbtide.store.trees import SavedTree, files_to_fetch
 
 _MOST_OFFSET = 1 << 50
@@ -100,13 +100,22 @@ async def files(call: Call) -> web.Response:
 
 
 async def add_input(call: Call) -> None:
-    piece = await call.body(InputPiece, 2 * INPUT_PIECE_BYTES)
-    job = await call.find(call.name)
-    if piece.offset < 0:
-        raise InvalidError("an offset is 0 or more")
-    if job.ended or not (job.spec.program and job.spec.program.stdin_stream):
-        raise ConflictError(f"job {job.id} takes no more input")
-    await call.stored(lambda: store_piece(call.leader.resources.blobs, job.full_id, piece.offset, piece.data))
+    key, piece, blobs = call.key, await call.body(InputPiece, 2 * INPUT_PIECE_BYTES), call.leader.resources.blobs
+    if piece.offset < 0 or (piece.cut and piece.data):
+        raise InvalidError("an offset is 0 or more, and a cut has no data")
+    job = await call.apply([call.name], lambda now: call.commands.admit_input(now, key, call.name, piece))
+    if piece.cut:
+        await call.stored(lambda: mark_cut(blobs, job.full_id))
+        return
+
+    def store() -> None:
+        try:
+            if not store_piece(blobs, job.full_id, piece.offset, piece.data):
+                raise ConflictError(f"job {job.id} already has other input at offset {piece.offset}")
+        except StoreFullError as error:  # the pipe can wait for room, as the job does
+            raise BusyError(str(error)) from None
+
+    await call.stored(store)
 
 
 async def printed(call: Call) -> SavedPrintouts:
