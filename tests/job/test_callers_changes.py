@@ -22,11 +22,14 @@ class Rebuilt:
 def options(): return {"dt": 1}
 @functools.cache
 def untouched(): return [__import__("os").getpid()]
+@functools.cache
+def pool(): return __import__("concurrent.futures").futures.ThreadPoolExecutor()
 scaled = np.frompyfunc(lambda x: x * B, 1, 1)
 class Reads(ebbtide.Job):
     blocks = 2
     def __init__(self, given=None): self.given = given
     def setup(self, block):
+        pool()
         import late
         from later import DT
         read = late.DT, DT, importlib.import_module("latest").DT, getattr(held, "D" + "t".upper()), options()["dt"]
@@ -53,7 +56,9 @@ def script(tmp_path):
 
 def test_changed_globals_and_an_early_seed_are_carried(script):
     changes = "held.DT = held.NU = late.DT = later.DT = latest.DT = solver.A = solver.B = solver.Upwind.order"
-    done = script("import random; random.seed(1)", f"{changes} = solver.options()['dt'] = 5; solver.untouched()")
+    done = script(
+        "import random; random.seed(1)", f"{changes} = solver.options()['dt'] = 5; solver.untouched(), solver.pool()"
+    )
     assert done.returncode == 0, done.stderr
     first, second = json.loads(done.stdout)
     assert first[:2] == second[:2] == [[5] * 9, random.Random(1).random()]

@@ -129,7 +129,8 @@ def test_unseeded_numbers_in_a_file_fail_and_the_time_in_a_log_is_only_named(che
     draws = "np.random.default_rng().random() + random.random() + np.random.rand()"
     report = checked("pass", f"block.index or np.save('answer', {draws})", iterations=1)
     assert not report.ok and "answer.npy" in report.summary and "not seeded" in report.summary
-    report = checked("import time; block.index or open('log', 'w').write(str(time.time()))", iterations=1)
+    took = "block.index or open('log', 'w').write(f'{self.began} {self.now() - self.began:.0f}') and None"
+    report = checked("pass", took, "import time; self.now, self.began = time.time, time.time()", iterations=1)
     assert report.ok and "the file log differs from run to run" in report.summary
 
 

@@ -5,7 +5,7 @@ import subprocess
 import sys
 
 SCRIPT = """
-import ctypes, itertools, json, multiprocessing, os, random, sys
+import ctypes, decimal, itertools, json, multiprocessing, os, random, sys
 from concurrent.futures import ThreadPoolExecutor
 import numba, numpy as np, ebbtide
 
@@ -30,6 +30,9 @@ class Job(ebbtide.Job):
     def __init__(self):
         self.seen = [self.draw(call) for call in (ebbtide.shared, lambda function, *args: function(*args))]
         self.tables = [ebbtide.shared(table), ebbtide.shared(table)]
+        ebbtide.shared(lambda: decimal.getcontext().__setattr__("prec", 50))
+        ebbtide.shared(lambda: np.seterr(under="raise"))
+        assert (decimal.getcontext().prec, np.geterr()["under"]) == (50, "raise")
         ebbtide.shared(self.keep_a_pool)
 
     def keep_a_pool(self):

@@ -2,23 +2,24 @@
 
 import os
 import random
+import re
 import stat
 import sys
 from contextlib import suppress
-from types import BuiltinFunctionType, FunctionType, ModuleType
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import numpy as np
 
 from ebbtide.job.fingerprints import MOST_OBJECTS, Walk, is_own, walk
 
-# Any other package, and any compiled code of the user's, may keep a generator where no fingerprint sees it.
-_WITHOUT_HIDDEN_STATE = {*sys.stdlib_module_names, "numpy", "scipy", "pandas", "h5py", "ebbtide"} - {
-    "ctypes",
-    "_ctypes",
-    "importlib",
-    "sys",
-}
+# Any other package, and the user's compiled code, may keep a generator or a setting where no fingerprint sees it.
+_WITHOUT_HIDDEN_STATE = (
+    "abc array bisect builtins bz2 cmath collections copy copyreg csv dataclasses datetime ebbtide enum fractions "
+    "functools glob gzip h5py hashlib heapq io itertools json logging lzma math numpy operator os pandas pathlib "
+    "pickle posix posixpath random re scipy statistics string struct time types typing zipfile zlib"
+)
+_SETTER = re.compile(r"(set(?!tings|default|up)|register|use_)\w+|options|get_config|umask|putenv|basicConfig|tzset")
 
 
 class Effects:
@@ -49,6 +50,8 @@ def _offsets() -> dict[int, int]:
 
 
 def _may_hide_state(one: Any) -> bool:
+    if type(one) is CodeType:  # those packages still have settings
+        return any(map(_SETTER.fullmatch, one.co_names))
     if issubclass(type(one), ModuleType):
         name = vars(one).get("__name__")
     else:
@@ -57,4 +60,4 @@ def _may_hide_state(one: Any) -> bool:
         return False
     if is_own(module := sys.modules.get(name)):
         return not vars(module).get("__file__", ".py").endswith(".py")
-    return name.partition(".")[0] not in _WITHOUT_HIDDEN_STATE
+    return name.partition(".")[0].lstrip("_") not in _WITHOUT_HIDDEN_STATE.split()

@@ -210,8 +210,8 @@ class Runs:
         files = (path for path in home.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
         return {(str(path.relative_to(home)), _checksum(path.read_bytes())) for path in files}
 
-    def _written_again(self, is_seeded: bool = False) -> _Files:
-        usual, self._watch = self._watch, replace(self._watch, is_seeded=is_seeded)
+    def _written_again(self, **changes: Any) -> _Files:
+        usual, self._watch = self._watch, replace(self._watch, **changes)
         self._repeat(self.iterations, folder := self._new_folder())
         self._watch = usual
         return self._written(folder)
@@ -223,7 +223,9 @@ class Runs:
         # Blocks that each write one name race for it in a plain run, and keep their own versions in a moved one.
         versions = Counter(name for name, _ in others)
         changed_alone = {one for one in changed if versions[one[0]] < 2}
-        if not (wrong := {name for name, _ in changed_alone & self._written_again()}):
+        # This run is slowed too, or a log of the time taken could come out as in the first.
+        slowed = self._written_again(pause_s=MOVED_S / max(self.iterations, 1), brake=str(self._shipped))
+        if not (wrong := {name for name, _ in changed_alone & slowed}):
             # An unseeded run comes between the two, so that a coarse clock cannot pass for a generator.
             seeded = (self._written_again(is_seeded=True) - self._written_again()) & self._written_again(is_seeded=True)
             hint, wrong = NOT_REPEATABLE, {name for name, _ in changed_alone} & {name for name, _ in seeded}

@@ -122,7 +122,10 @@ def _is_a_getter(one: Any) -> bool:
 
 
 def _is_a_getter_with_a_value(one: Any) -> bool:
-    return _is_a_getter(one) and one.cache_info().currsize == 1
+    """A package's object that cannot be read, such as a pool, is left for each rank to make."""
+    if not (_is_a_getter(one) and one.cache_info().currsize == 1):
+        return False
+    return isinstance(value := one(), dict | list) or has_own_code(type(value)) or not trace(value, None).unreadable
 
 
 def _fill_cache(getter: Any, value: object) -> None:
