@@ -23,7 +23,7 @@ The first test expected every deleted copy back. That was wrong: a job's folder 
 result. The test now deletes every second copy, lets the scrub run, deletes every first copy, and reads the whole job. The first run also showed that an ended job keeps two
 checkpoints, of which the scrub had read only the newer.
 
-**Not covered.** A running job's checkpoints and output, until it stops. What a failed job printed after its
+**Not covered.** What a failed job printed after its
 last checkpoint.
 
 **States that 0.4.0 stored once** were left out at first, since a copy doubles their size. But they were the only saved work that one damaged object could lose. They now come last, and only

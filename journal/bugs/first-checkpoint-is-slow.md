@@ -16,4 +16,4 @@ that keeps an object's size goes unseen, which is less than any running job acce
 
 Jobs that start in the same few seconds may still each check it, but they [wait for a pack that is being written](../storing-images.md#libraries-that-jobs-share).
 
-**Test.** `tests/store/test_mapped_files.py::test_jobs_share_a_check_of_their_libraries_until_it_is_old`, and the one after it.
+The shared check was later [withdrawn](saves-rest-on-damaged-data.md), since it let new saves rest on a damaged library. The cost is again [an open bug](garage-short-of-cpu.md).

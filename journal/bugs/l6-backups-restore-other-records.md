@@ -13,4 +13,7 @@ copying, so they are refused, and both are named. The mark is a file. The manual
 **Test.** `test_the_manuals_backup_restores_deleted_and_suspended_jobs`, and the last two of `tests/store/test_record_checks.py`.
 
 **What lost.** A file that names the current database would have chosen without asking. But a paused leader could write it late,
-which looks just like a restore. etcd's folders get no such guard; the manual says to copy into an empty folder.
+which looks just like a restore.
+
+**etcd** had no such guard at first. A member now lists its log's files when it stops, and does not start beside any other
+(`test_a_backup_that_is_copied_over_a_longer_log_is_refused`). A backup by an earlier release has no list.

@@ -6,7 +6,8 @@ from unittest import mock
 import pytest
 
 from ebbtide.control.shell import scrubber
-from ebbtide.store.redundancy import COPY_SUFFIX
+from ebbtide.store.blobs import BlobsError
+from ebbtide.store.redundancy import COPY_SUFFIX, write_document
 from tests.control.test_archive import archive, ended
 from tests.control.world import World
 
@@ -35,3 +36,21 @@ def test_a_scrub_restores_a_lost_copy_of_a_catalogue_page(monkeypatch):
     if not pages or records.isdisjoint(world.blobs.objects):
         pytest.fail("no page was lost, or the round did not mend the job's own data")
     assert pages <= world.blobs.objects.keys()
+
+
+def test_a_scrub_mends_a_running_jobs_piped_input_though_one_copy_cannot_be_read(monkeypatch):
+    monkeypatch.setattr(scrubber, "REST", 0)
+    job = (world := World()).core.jobs[world.start()]
+    first, second = (f"jobs/{job.full_id}/stdin/{offset}" for offset in (0, 5))
+    for key in first, second:
+        write_document(world.blobs, key, b"input")
+    world.blobs.delete([first, second + COPY_SUFFIX])
+
+    def get(key, *where, get=world.blobs.get):
+        if key == first:
+            raise BlobsError("Input/output error")
+        return get(key, *where)
+
+    monkeypatch.setattr(world.blobs, "get", get)
+    asyncio.run(scrub_one_round(world))
+    assert second + COPY_SUFFIX in world.blobs.objects

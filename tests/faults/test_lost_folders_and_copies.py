@@ -123,3 +123,14 @@ def test_the_leader_replaces_an_ended_jobs_lost_copies_and_names_what_is_lost_fo
 
 def history_of(cluster):
     return "".join(path.read_text() for path in cluster.history.glob("controller-*"))
+
+
+def test_the_leader_replaces_the_lost_copies_of_a_running_jobs_output(start_cluster, tmp_path):
+    cluster = start_cluster(tuning={"save_every_s": 1})
+    with cluster.client() as client:
+        job = start(client, tmp_path)
+        (stored,) = cluster.directory.glob("checkpoints/jobs/*")
+        (lost := min(globbed(stored, "output/*.copy"))).unlink()
+        with scrubbing_at_once(cluster, tmp_path / "log"):
+            eventually(lost.exists, 90)
+            assert_ends_right(cluster, client, job, tmp_path)

@@ -388,3 +388,15 @@ def test_members_named_by_host_refuse_each_others_disks(tmp_path):
         rig.members[1].data.rename(rig.members[0].data)
         refusal = subprocess.run(rig.members[0].command, capture_output=True, text=True, timeout=PATIENCE_S)
         assert refusal.returncode == 1 and "another member's disk" in refusal.stderr
+
+
+async def test_a_backup_that_is_copied_over_a_longer_log_is_refused(tmp_path):
+    with running(tmp_path, "etcd") as rig:
+        await write(rig, "kept")
+        rig.processes[0].terminate()
+        rig.processes[0].wait()
+        (later := rig.members[0].data / "member/wal/0000000000000001-0000000000009000.wal").touch()
+        rig.start(0)
+        rig.says(0, f"{later.name} of another time")
+        later.unlink()
+        rig.ready(0)

@@ -17,7 +17,7 @@ from msgspec import msgpack
 
 from ebbtide.job import values
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.store.blobs import COPY_SUFFIX, Blobs, Buffer, MissingBlobError, StoreFullError
+from ebbtide.store.blobs import COPY_SUFFIX, MARKS, Blobs, BlobsError, Buffer, MissingBlobError, StoreFullError
 from ebbtide.store.bundle import large_files_of
 from ebbtide.store.checkpoint_reader import READ_BYTES, CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, STRIPE_CHUNKS, Span, page_checksums, referenced
@@ -136,6 +136,9 @@ class Scrub:
         try:
             return memoryview(self._blobs.get(key))
         except MissingBlobError:
+            return None
+        except BlobsError:  # as from a bad sector
+            self._blobs.keys(MARKS)  # which raises if the whole store is out of reach
             return None
 
     def _put(self, key: str, data: memoryview) -> None:

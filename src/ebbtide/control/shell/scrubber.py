@@ -1,4 +1,4 @@
-"""Has the leader scrub the data of ended and suspended jobs, and the catalogue. See `store/scrub.py`.
+"""Has the leader scrub the data of all jobs, and the catalogue. See `store/scrub.py`.
 
 Nothing is recorded. Each leader begins a round of its own, in a random order, so short terms still cover every job.
 """
@@ -17,8 +17,8 @@ from ebbtide.control.core.saved_work import SavedWork
 from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
-from ebbtide.store.mapped_files import PACKS
-from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.mapped_files import PACKS, scrub_entries
+from ebbtide.store.redundancy import DamagedError, original
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.tree import Root, Tree
 
@@ -34,8 +34,9 @@ log = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class _Stored:
-    """What a job that does not run keeps in the checkpoint store."""
+    """What a job keeps in the checkpoint store."""
 
+    full_id: str
     code_key: str
     code_checksum: str
     checkpoints: list[CheckpointRef]
@@ -101,7 +102,7 @@ class Scrubber:
             if stored_now != stored:  # what seemed lost was deleted on purpose
                 scrub.losses.clear()
             if scrub.mended and stored_now is None:
-                own = [key for key in scrub.mended if not key.startswith(PACKS)]
+                own = [key for key in scrub.mended if not key.startswith(PACKS) or key.startswith(f"{PACKS}users/")]
                 await asyncio.to_thread(self._blobs.delete, own)
             elif scrub.mended:
                 log.warning("job %s: wrote %d lost or damaged objects again", job, len(scrub.mended))
@@ -114,9 +115,9 @@ class Scrubber:
         return not scrub.losses
 
     async def _find(self, id: str) -> _Stored | None:
-        """None if the job is deleted. One that runs has only its code, since it replaces its checkpoints."""
+        """None if the job is deleted."""
         if job := self._core.jobs.get(id):
-            return _stored(job.full_id, job.submitted, job.record if job.is_stopped else None, [])
+            return _stored(job.full_id, job.submitted, job.record, [])
         query = self._core.archiver.query(id, None)
         entry = await asyncio.to_thread(self._catalogue.find, query) if query else None
         if not entry or entry.id != id:
@@ -127,11 +128,14 @@ class Scrubber:
 
     def _scrub(self, scrub: Scrub, stored: _Stored) -> None:
         self._rested_at = time.monotonic()
-        scrub.bundle(stored.code_key, stored.code_checksum)
-        for key in stored.documents:
-            scrub.document(key)
-        for ref in stored.checkpoints:
+        for ref in reversed(stored.checkpoints):  # these first, since a job that runs soon replaces them
             scrub.checkpoint(ref, with_images=stored.may_run_again)
+        scrub.bundle(stored.code_key, stored.code_checksum)
+        piped_input = sorted(set(map(original, self._blobs.keys(f"jobs/{stored.full_id}/stdin/"))))
+        for key in *stored.documents, *piped_input:
+            scrub.document(key)
+        if stored.may_run_again:
+            scrub_entries(scrub, self._blobs, stored.full_id)
         for links in stored.kept_output:
             scrub.output(links)
         scrub.finish()
@@ -150,12 +154,8 @@ class Scrubber:
         self._health.warn("scrub", "; ".join(named[:_NAMED_JOBS] + more) or None)
 
 
-def _stored(
-    full_id: str, submitted: records.SpecRecord, record: records.JobRecord | None, documents: list[str]
-) -> _Stored:
-    code = records.code_key(full_id, submitted.upload or submitted.code_checksum), submitted.code_checksum
-    if record is None:
-        return _Stored(*code, [], [], documents)
+def _stored(full_id: str, submitted: records.SpecRecord, record: records.JobRecord, documents: list[str]) -> _Stored:
+    code = full_id, records.code_key(full_id, submitted.upload or submitted.code_checksum), submitted.code_checksum
     later = record.failed_ending, record.set_aside, record.unrestored
     refs = *later, *record.checkpoints, None if record.checkpoints else submitted.origin
     may_run_again = not SavedWork(record, submitted.origin).is_final

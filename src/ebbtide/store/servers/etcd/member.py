@@ -33,6 +33,7 @@ CALL_S = 3.0
 COMPARE_EVERY_S = 600.0  # this member's keys with the others'
 COMPARE_AGAIN_S = 3.0  # if one of them did not answer
 WASTEFUL_COMPACTIONS = 2  # a file's use swings with each compaction, so it must stay half empty for this many
+_LOG_AT_STOP = "member/segments"  # the names of the log's files, while etcd does not run
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -60,16 +61,34 @@ class EtcdMember(Launcher[EtcdSettings]):
         return {"report": self._report, "digest": self._digest}
 
     async def run_server_once(self) -> None:
+        await self._refuse_mixed_logs()
         founded = await self._admission()
         self._link_sockets()
         self._running = True
+        if (self.data / _LOG_AT_STOP).exists():
+            (self.data / _LOG_AT_STOP).unlink()
+            disk.sync((self.data / _LOG_AT_STOP).parent)
         try:
             await self.supervise([self._etcd.server, *self._arguments(founded)], {}, copy_to_log, self._monitor)
         finally:
             self._running = self._answering = False
+            with contextlib.suppress(OSError):  # the disk is empty, or full
+                disk.replace(self.data / _LOG_AT_STOP, " ".join(self._segments()).encode())
         if self._defragment_due:
             self._defragment_due = False
             await self.supervise([self._etcd.defragmenter, "defrag", f"--data-dir={self.data}"], {}, copy_to_log)
+
+    def _segments(self) -> set[str]:
+        return {path.name for path in self.data.glob("member/wal/*.wal")}
+
+    async def _refuse_mixed_logs(self) -> None:
+        """A backup that is copied over other data leaves that data's later segments, which etcd would replay."""
+        listed = self.data / _LOG_AT_STOP
+        while listed.exists() and (others := self._segments() - set(listed.read_text("ascii", "replace").split())):
+            self.set_status(
+                f"stopped: {self.data} holds a backup, and {min(others)} of another time. Copy it into an empty folder"
+            )
+            await asyncio.sleep(POLL_S)
 
     async def _report(self) -> MemberReport:
         leads = False
