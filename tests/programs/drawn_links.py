@@ -1,4 +1,4 @@
-"""Draws shell commands over links that are inner, chained, outward, relative and absolute."""
+"""Draws shell commands over links that are inner, chained, outward, relative, absolute and hard."""
 
 import random
 
@@ -8,11 +8,11 @@ mkdir -p $far/area/sub d e; mkdir -m 700 closed
 for name in $far/area/f $far/area/g $far/area/sub/f $far/one d/f e/f closed/f f; do echo $name > $name; done
 ln -s f $far/area/l; ln -s area $far/now; ln -s "$CASE/$seed/e" $far/area/back
 ln -s $far/area out; ln -s "$whole/now" abs; ln -s $far/area/sub deep; ln -s $far/one lf; ln -s /dev/null quiet
-ln -s d cur; ln -s cur/f via; ln -s "$CASE/$seed/cur" own
+ln f twin; ln d/f $far/unshipped; ln -s d cur; ln -s cur/f via; ln -s "$CASE/$seed/cur" own
 """
 _LINKS = ["out", "abs", "cur", "own", "deep"]
 _FOLDERS = [*_LINKS, "d", "e", "closed", "out/sub", "abs/back", '"$whole/area/sub"', '"$CASE/$seed/cur"']
-_FILES = ["f", "lf", "via", "out/l", "deep/../f", '"$whole/one"', "../../case/$seed/f"]
+_FILES = ["f", "twin", "d/f", "lf", "via", "out/l", "deep/../f", '"$whole/one"', "../../case/$seed/f"]
 _FILES += [f"{folder}/{name}" for folder in _FOLDERS for name in "fg"]
 
 
@@ -25,6 +25,7 @@ def _command(draw, number):
             f"cat {file} {other}",
             f"cp {file} {other}",
             f"rm {file}",
+            f"mv {file} {other}",
             f"rm -rf {folder}; mkdir {folder}",
             f"mv {folder} moved{number}",
             f"ln -sfn e {draw.choice(_LINKS)}",

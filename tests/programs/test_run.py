@@ -136,6 +136,20 @@ def test_drawn_commands_over_links_do_what_they_do_here(start, client, job, case
     assert contents(case.parent) == left
 
 
+def test_hard_links_stay_one_file_across_a_suspension(start, client, job, case, go):
+    before = """for name in a b c d e; do echo $name > $name; done
+        ln a a2; ln b b2; ln c ../c2; ln d ../d2; ln e ../e2"""
+    first, second = "echo 1 | tee -a a >> c; mv e moved; sed -i s/d/new/ d", "echo 2 | tee -a a2 b2 >> moved; cat a b"
+    printed, left = plainly(case, before, f"{first}; {second}")
+    process = start(f"{first}; echo ready >&2; {WAIT}; {second}")
+    until_printed(client, job, "ready")
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
+    go.touch()
+    client.resume(job)
+    assert (process.communicate(timeout=PATIENCE_S)[0].decode(), contents(case.parent)) == (printed, left)
+
+
 def test_the_directory_keeps_its_name_and_its_neighbours(start, case):
     before = """mkdir ../code meshes; echo meshes/ > .ebbtideignore; ln -s meshes/fine mesh
         for name in params ../code/params ../a.dat ../b.dat meshes/fine; do echo $name > $name; done"""

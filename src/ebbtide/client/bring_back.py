@@ -10,8 +10,8 @@ import os
 import secrets
 import stat
 import tempfile
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -19,6 +19,7 @@ from pathlib import Path
 from msgspec import structs
 
 from ebbtide.base.userfiles import copy_access, overwrite
+from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.job.loading.whole_folder import plan_folder
 from ebbtide.snapshot.setup import JOB_FOLDER
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
@@ -66,6 +67,7 @@ class _Update:
     def __init__(self, folder: ShippedFolder, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> None:
         self._folder, self._reader, self._start, self._job = folder, reader, trees[0].start, job
         self._outcome, self._has_failed = Outcome(), False
+        self._linked: dict[Path, Entry] = {}  # what has become of each shipped file that has unshipped hard links
         self._entries = self._listing(trees)
         self._folders: dict[Path, Path] = {}  # where each of the job's folders has been put
         self._made: set[Path] = set()  # those that were not there before
@@ -79,7 +81,11 @@ class _Update:
         in_the_way = {path for path in paths if self._changes_kind(path, self._entries[path])}
         later = {path for path in paths if in_the_way and not in_the_way.isdisjoint((path, *path.parents))}
         try:
-            self._each(self._put, [path for path in paths if path not in later])
+            with ExitStack() as anchors:
+                for path, entry in self._linked.items():
+                    with self._noting_failure(path):
+                        self._change_in_place(path, entry, anchors)
+                self._each(self._put, [path for path in paths if path not in later])
             self._each(self._clear, [path for path in paths[::-1] if path in later or not self._has_failed])
             self._each(self._put, sorted(later))
         finally:
@@ -106,16 +112,48 @@ class _Update:
                     f"several ranks wrote {self._shown(path)}, each in its own directory; "
                     f"the other parts are beside it, such as {self._shown(name)}"
                 )
+        prefix = f"_/{OTHER_NAMES}/".encode()
+        linked = {
+            tree.rank: [one for one in tree.entries(self._reader) if one.path.startswith(prefix)] for tree in trees
+        }
+        for other_name, ((rank, entry), *_) in versions_by_path(linked).items():
+            path = self._local(os.fsdecode(other_name.replace(prefix, b"_/", 1)))
+            self._linked[path] = structs.replace(entry, inode=inodes.setdefault((rank, entry.inode), len(inodes)))
         return {path: entry for path, entry in entries.items() if path not in self._folder.above}
 
     def _each(self, step: Callable[[Path, Entry], None], paths: list[Path]) -> None:
         for path in paths:
-            try:
+            with self._noting_failure(path):
                 step(path, self._entries[path])
-            except (OSError, DamagedError) as error:
-                self._has_failed = True
-                cause = error.strerror if isinstance(error, OSError) else error
-                self._outcome.failures.append(f"{self._shown(path)} could not be brought back: {cause}")
+
+    @contextmanager
+    def _noting_failure(self, path: Path) -> Iterator[None]:
+        try:
+            yield
+        except (OSError, DamagedError) as error:
+            self._has_failed = True
+            cause = error.strerror if isinstance(error, OSError) else error
+            self._outcome.failures.append(f"{self._shown(path)} could not be brought back: {cause}")
+
+    def _change_in_place(self, path: Path, entry: Entry, anchors: ExitStack) -> None:
+        """Writes to the shipped file itself, so that all its names follow. The job's names for it are linked to it."""
+        if not (stat.S_ISREG(entry.mode) and self._folder.is_as_shipped(path)):
+            return
+        self._open(path.parent)
+        was, draft = _version(path), _draft_in(path.parent)
+        anchors.callback(draft.unlink, missing_ok=True)
+        self._write(draft, entry, path)
+        if not _are_alike(draft, path):
+            if not os.access(path, os.W_OK):
+                path.chmod(stat.S_IMODE(was[0]) | stat.S_IWUSR)
+            overwrite(path, draft)
+        with suppress(PermissionError):
+            path.chmod(stat.S_IMODE(entry.mode))
+            _set_time(path, entry)
+        self._folder.versions |= {name: _version(path) for name, old in self._folder.versions.items() if old == was}
+        draft.unlink(missing_ok=True)
+        draft.hardlink_to(path)  # since the job may have replaced that name
+        self._hard_links[entry.inode] = draft
 
     def _find_origins(self) -> dict[Path, Path]:
         """The shipped name of each moved file, known by its size and time, and of folders around it."""
@@ -192,7 +230,7 @@ class _Update:
         """The file appears whole or not at all, and what it replaces is looked at only just before."""
         is_over_a_file = stat.S_ISREG(entry.mode) and _is_file(place)
         is_closed = is_over_a_file and not os.access(place.parent, os.W_OK)
-        draft = Path(tempfile.gettempdir() if is_closed else place.parent, f".ebbtide-{secrets.token_hex(6)}.partial")
+        draft = _draft_in(Path(tempfile.gettempdir()) if is_closed else place.parent)
         try:
             model = next(filter(_is_file, [self._origins.get(path, place), place]), None)
             has_its_owner = self._write(draft, entry, model)
@@ -266,6 +304,10 @@ class _Update:
 
     def _shown(self, path: Path) -> str:
         return os.fsencode(os.path.relpath(path, self._folder.root)).decode(errors="backslashreplace")
+
+
+def _draft_in(folder: Path) -> Path:
+    return folder / f".ebbtide-{secrets.token_hex(6)}.partial"
 
 
 def _is_folder(path: Path) -> bool:

@@ -31,6 +31,7 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
     listed = {tree / os.fsdecode(entry.path): entry for entry in entries}
     sources = {tree / os.fsdecode(path): path for path in shipped.paths}
     folders, first_links, built = {tree.parent}, dict[int, Path](), []
+    first_twins: dict[bytes, Path] = {}
     for path in sorted(listed.keys() | sources.keys()):
         entry = listed.get(path)
         if path.parent not in folders or (entry and not entry.mode):
@@ -40,7 +41,10 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
             path.mkdir()
             folders.add(path)
         elif entry is None:
-            shipped.place(sources[path], path, borrow)
+            if (twins := shipped.twins.get(sources[path])) and first_twins.setdefault(twins[0], path) != path:
+                os.link(first_twins[twins[0]], path)
+            else:
+                shipped.place(sources[path], path, borrow)
         elif first_links.setdefault(entry.inode, path) != path:
             os.link(first_links[entry.inode], path, follow_symlinks=False)
         elif stat.S_ISLNK(entry.mode):

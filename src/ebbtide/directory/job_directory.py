@@ -239,7 +239,7 @@ class JobDirectory:
             if files.is_private:
                 # A checkpoint that is still being stored may drop the streams of the files that have changed.
                 is_storing = files.job_folder in self._unstored
-                survey = Survey(present := files.journal.past(END))
+                survey = Survey(present := files.journal.past(END), self._shipped)
                 base = Base(survey.unchanged if is_storing else survey.base.entries, survey.changed)
                 for path in [*survey.changed, *(entry.path for entry in survey.unchanged)]:
                     with present.version(path) as (entry, read):
@@ -385,7 +385,7 @@ class JobDirectory:
 
     def _store(self, journal: Journal, empty: SavedTree, blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
         past = journal.past(empty.interval)
-        survey = Survey(past, [] if self._site.watched else self._shipped.differences(past.tree))
+        survey = Survey(past, self._shipped, [] if self._site.watched else self._shipped.differences(past.tree))
         saved = store_tree(survey, self._shipped, empty, blobs, new_key)
         _check_whole(journal)
         return saved

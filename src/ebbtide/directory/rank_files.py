@@ -314,6 +314,11 @@ class RankFiles:
                 noter.note("detached", path)
             self.journal.keep_name(path)
             os.replace(shutil.copy2(path, f"{self.job_folder}.copy"), path)
+            for name in self.shipped.twins.get(self.journal.relative(path), ()):
+                if self.shipped.is_borrowed(twin := f"{self.job_folder}/{os.fsdecode(name)}"):
+                    self.journal.keep_name(twin)
+                    os.unlink(twin)
+                    os.link(path, twin)
 
 
 def _renamed_names(old: str, new: str) -> list[str]:

@@ -43,7 +43,7 @@ class Base(Struct, frozen=True):
 class Survey:
     """Which entries of the newest base still hold in `past`, and which paths must be looked at again."""
 
-    def __init__(self, past: Past, untold: Sequence[bytes] = ()) -> None:
+    def __init__(self, past: Past, shipped: Shipped, untold: Sequence[bytes] = ()) -> None:
         """If the ranks are not traced, the journal is empty, and `untold` has the paths that may have changed."""
         self.past = past
         since = _newest_base(past.journal, past.since - 1)
@@ -58,6 +58,8 @@ class Survey:
         for entry in self.base.entries:
             if untold or entry.inode in changes.pieces or not self._can_stay(entry.spans):
                 changed.add(entry.path)
+        # A listing has all the names of a shipped file or none, since only it can tell which are still one file.
+        changed.update(twin for path in changed & shipped.twins.keys() for twin in shipped.twins[path])
         self.changed = sorted(changed)
         self.unchanged = [entry for entry in self.base.entries if entry.path not in changed]
 

@@ -2,6 +2,8 @@
 
 import os
 import shutil
+import stat
+from collections import defaultdict
 from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
@@ -31,6 +33,15 @@ class Shipped:
         folder = str(self._folder)
         levels = dict.fromkeys(map(os.fsencode, (self._at, *self._at.parents)), self._folder)
         return levels | {os.fsencode(f"{self._at}{name}"): Path(folder + name) for name in names_below(folder)}
+
+    @cached_property
+    def twins(self) -> dict[bytes, list[bytes]]:
+        """All the paths of each file that has several, by each of them."""
+        by_inode = defaultdict[procfs.Inode, list[bytes]](list)
+        for path, source in self.paths.items() if self._at == MIRRORED_AT else ():
+            if stat.S_ISREG((found := source.lstat()).st_mode):
+                by_inode[procfs.inode(found)].append(path)
+        return {path: paths for paths in by_inode.values() if paths[1:] for path in paths}
 
     def mode_of(self, folder: bytes) -> int:
         """The folders above the bundle's own are not the user's, and have the usual mode."""

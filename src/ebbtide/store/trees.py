@@ -8,6 +8,7 @@ file that has not changed stays where an earlier checkpoint stored it.
 """
 
 import os
+import re
 import stat
 import zlib
 from collections import defaultdict
@@ -17,6 +18,7 @@ from pathlib import PurePosixPath
 import msgspec
 from msgspec import Struct, structs
 
+from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.store.blobs import Objects
 from ebbtide.store.chunks import INLINE_VALUE_BYTES, ChunkReader, ChunkWriter, Span, put_chunked
 from ebbtide.store.files import ABOVE, StoredFile
@@ -25,6 +27,7 @@ PIECE_BYTES = 1 << 20  # files are compared, journalled and stored in pieces of 
 SHARED = -1  # in place of a rank: the tree that all ranks share
 ELSEWHERE = -2  # in place of a rank: files outside the job's directory, by absolute path and without their contents
 TEMPORARY = "tmpdir"  # at the top of a tree; it holds a folder for each rank of a program, which is its TMPDIR
+_NO_RESULT = re.compile(f"({TEMPORARY}|_/{re.escape(OTHER_NAMES)})(/|$)".encode())
 
 
 class Entry(Struct, frozen=True, array_like=True):
@@ -69,7 +72,7 @@ class SavedTree(Struct, frozen=True, array_like=True):
 
     def results(self, reader: ChunkReader) -> list[Entry]:
         """The entries that the job's user gets."""
-        return [entry for entry in self.entries(reader) if entry.path.partition(b"/")[0] != TEMPORARY.encode()]
+        return [entry for entry in self.entries(reader) if not _NO_RESULT.match(entry.path)]
 
     def with_entries(self, entries: Sequence[Entry], objects: Objects, key: str) -> "SavedTree":
         """Stores the listing under `key`, if it is too long for a manifest."""

@@ -7,6 +7,8 @@ import shutil
 import stat
 import zipfile
 import zlib
+from collections import defaultdict
+from contextlib import suppress
 from pathlib import Path
 from typing import IO
 
@@ -15,6 +17,10 @@ from ebbtide.job.loading.project import Plan
 from ebbtide.snapshot.stand_in import ABOVE_MEMBER
 
 SMALL_FILE_BYTES = 1 << 20  # a larger file is not compressed
+# A file that has hard links which are not shipped gets one more name, in this folder of the bundle. Whatever happens to
+# that name would have happened to them.
+OTHER_NAMES = ".ebbtide-other-names"
+_HARD_LINK = stat.S_IFSOCK  # stands for the type of a member whose contents name an earlier one
 
 
 def write(chosen: Plan, file: IO[bytes]) -> None:
@@ -24,11 +30,13 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
     already, or one through a memory map.
     """
     paths = {str(path.relative_to(chosen.root)): path for path in chosen.files} | chosen.added
-    written = []
+    written, twins = [], _hard_links(paths) if chosen.above else {}
     try:
         versions = {path: version_of(path) for path in paths.values()}
         with zipfile.ZipFile(file, "w") as zipped:
             for name, path in paths.items():
+                if name in twins:
+                    continue
                 status = path.stat()
                 member = _member(name + "/" * stat.S_ISDIR(status.st_mode), status.st_mode)
                 if chosen.keeps_times and name not in chosen.added:
@@ -44,6 +52,8 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
                 member.comment = b"%d" % path.lstat().st_mtime_ns
                 zipped.writestr(member, os.fsencode(target))
+            for name, first in twins.items():
+                zipped.writestr(_member(name, _HARD_LINK), first)
             if chosen.above:
                 zipped.writestr(_member(ABOVE_MEMBER, stat.S_IFREG | 0o444), b"\0".join(map(bytes, chosen.above)))
         for path, member in written:
@@ -53,6 +63,17 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
         raise JobError(f"cannot ship {path}: {error}") from None
     except (FileNotFoundError, PermissionError) as error:
         raise JobError(f"cannot ship {error.filename}: {error}") from None
+
+
+def _hard_links(paths: dict[str, Path]) -> dict[str, str]:
+    """The first name of each file, by each of its further names."""
+    names = defaultdict[tuple[int, int, int], list[str]](list)
+    for name, path in paths.items():
+        with suppress(OSError):  # which reading it then reports
+            if stat.S_ISREG((found := path.stat()).st_mode) and found.st_nlink > 1 and name == str(path)[1:]:
+                names[found.st_dev, found.st_ino, found.st_nlink].append(name)
+    unshipped = {f"{OTHER_NAMES}/{own[0]}": own[0] for (_, _, links), own in names.items() if links > len(own)}
+    return {name: first for first, *others in names.values() for name in others} | unshipped
 
 
 def _member(name: str, mode: int) -> zipfile.ZipInfo:
@@ -79,11 +100,15 @@ def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[st
     """Extracts a bundle, from memory or from a seekable file. A member's comment is the time of its last change."""
     try:
         with zipfile.ZipFile(io.BytesIO(archive) if isinstance(archive, bytes | memoryview) else archive) as zipped:
-            links, times, folders = {}, {}, {}
+            links, times, folders, files = {}, {}, {}, {}
             for member in zipped.infolist():
                 path = zipped.extract(member, folder)  # which strips ".." and a leading "/" from the name
                 if stat.S_ISREG(mode := member.external_attr >> 16):  # older bundles record no file type, and no mode
                     os.chmod(path, (mode & 0o777) | stat.S_IRUSR)
+                    files[member.filename] = path
+                if stat.S_IFMT(mode) == _HARD_LINK:
+                    os.unlink(path)
+                    os.link(files[zipped.read(member).decode()], path)
                 if stat.S_ISLNK(mode):
                     links[path] = os.fsdecode(zipped.read(member))
                 if re.fullmatch(rb"-?\d{1,19}", member.comment):
@@ -97,5 +122,5 @@ def unpack(archive: IO[bytes] | bytes | memoryview, folder: str | os.PathLike[st
                 os.utime(path, ns=(changed_ns, changed_ns), follow_symlinks=False)
             for path, mode in folders.items():  # last, since a folder may be read-only
                 os.chmod(path, mode)
-    except zipfile.BadZipFile as error:
+    except (zipfile.BadZipFile, KeyError) as error:
         raise JobError(f"the job's code is not a valid zip: {error}") from None
