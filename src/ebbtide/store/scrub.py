@@ -23,6 +23,7 @@ from ebbtide.store.checkpoint_reader import READ_BYTES, CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, STRIPE_CHUNKS, Span, page_checksums, referenced
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.manifest import Extent, OutputIndex, Shelf
+from ebbtide.store.printed import spooled_spans
 from ebbtide.store.redundancy import DamagedError, is_intact_document, original
 from ebbtide.store.trees import spans_of
 
@@ -121,6 +122,8 @@ class Scrub:
                     self.streams(decode_index(self._reader.piece(extent)).spans)
                 elif extent.kind == "output":
                     self.streams(referenced(record.value) for record in self._reader.records(extent))
+                elif extent.kind == "printed":
+                    self.streams(spooled_spans(memoryview(self._reader.piece(extent))))
                 elif extent.kind == "result" and extent.length <= READ_BYTES:
                     self.streams([referenced(self._reader.piece(extent))])
                 self._add(extent)
