@@ -18,4 +18,7 @@ parts of 4 KiB, which is slower. The new test then showed four more faults:
 - Under either MPI, a long send that was freed hung if its sender reached `MPI_Finalize` first. The last barrier now keeps MPI working.
 - Under `ob1`, the second start of an `MPI_Bsend_init` of over 4 KiB sends stale cells, also under `mpiexec`. Each start is now an `MPI_Bsend`.
 
-**Test.** `test_every_way_to_move_data_moves_the_cells_of_every_datatype`.
+MPICH's own test suite, built with Open MPI, showed three hangs in its windows, which are mended too: ranks that contend with
+`MPI_Compare_and_swap`, a long transfer under `MPI_MODE_NOCHECK`, and `MPI_Win_flush_local` with transfers to several ranks.
+
+**Test.** `test_every_way_to_move_data_moves_the_cells_of_every_datatype`, and `test_ranks_contend_for_one_cell_of_a_window`.

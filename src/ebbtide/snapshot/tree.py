@@ -17,6 +17,7 @@ from ebbtide.snapshot import limits, procfs, stub, x86_64
 from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
 from ebbtide.snapshot.file_events import FileEvent, OnNode, Rename
+from ebbtide.snapshot.id_shares import draw_share
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.own_kills import OwnKills
 from ebbtide.snapshot.procfs import Inode
@@ -65,11 +66,9 @@ class Tree:
         for number, descriptor in setup.given.items():
             if os.readlink(f"/proc/self/fd/{descriptor}") not in DEVICES:
                 self.given.setdefault(procfs.inode(os.fstat(descriptor)), []).append(number)
-        # Programs name files and seed generators by their process ids, so those of ranks must differ. Without
-        # namespaces a rank has the host's ids until it is restored, and so its share lies beyond them.
+        # Without namespaces a rank has the host's ids until it is restored, and so its share lies beyond them.
         first, count = (NO_ID, NO_ID) if self.plain else (0, limits.pid_max())
-        share = (count - _FIRST_ID) // setup.ranks
-        self.id_share = range(start := first + _FIRST_ID + share * setup.number, start + share)
+        self.id_share, start = draw_share(setup, range(first + _FIRST_ID, first + count))
 
         # What the rank has done, and /proc does not show.
         self.started_ns = time.time_ns()

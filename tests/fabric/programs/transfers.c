@@ -82,7 +82,7 @@ static void two_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype t
 }
 
 static void one_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype taken) {
-    if (way >= LOCKED_PUT) MPI_Win_lock_all(0, window);
+    if (way >= LOCKED_PUT) MPI_Win_lock_all(count == 1 ? MPI_MODE_NOCHECK : 0, window);
     else MPI_Win_fence(MPI_MODE_NOPRECEDE, window);
     for (int i = 0; i < count; i++) {
         MPI_Aint from = i * ROOM, to = (MOST_IN_FLIGHT + i) * ROOM;
@@ -92,6 +92,7 @@ static void one_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype t
         if (way == GET_ACCUMULATE)
             MPI_Get_accumulate(expected, 1, sent, in[i], 1, taken, left, from, 1, sent, MPI_REPLACE, window);
     }
+    if (way >= LOCKED_PUT) MPI_Win_flush_local(right, window), MPI_Win_flush_local(left, window);
     if (way >= LOCKED_PUT) MPI_Win_unlock_all(window);
     else MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
 }

@@ -40,8 +40,8 @@ TEST(Request_get_status) TEST(Parrived)
 BLOCKING(Wait) BLOCKING(Waitall) BLOCKING(Waitany) BLOCKING(Waitsome) BLOCKING(Comm_free)
 BLOCKING(Sendrecv) BLOCKING(Sendrecv_replace) BLOCKING(Bsend) BLOCKING(Mrecv) BLOCKING(Scan) BLOCKING(Exscan)
 BLOCKING(Win_fence) BLOCKING(Win_complete) BLOCKING(Win_wait) BLOCKING(Win_free)
-BLOCKING(Win_lock) BLOCKING(Win_lock_all) BLOCKING(Win_unlock) BLOCKING(Win_unlock_all)
-BLOCKING(Win_flush) BLOCKING(Win_flush_all) BLOCKING(Win_flush_local) BLOCKING(Win_flush_local_all)
+BLOCKING(Win_unlock) BLOCKING(Win_unlock_all)
+BLOCKING(Win_flush) BLOCKING(Win_flush_all) BLOCKING(Win_flush_local_all)
 LARGE_HOOK(Sendrecv, b | g, enter_call(), leave_call()) LARGE_HOOK(Sendrecv_replace, b, enter_call(), leave_call())
 
 /* Open MPI matches messages itself, so only a call's arguments show for whom it waits. */
@@ -81,6 +81,16 @@ ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
 LARGE(Bcast, e, b) LARGE(Reduce, g, c) LARGE(Allreduce, f, c) LARGE(Reduce_scatter_block, f, c)
 LARGE(Gather, h, b | e) LARGE(Scatter, h, b | e)
 LARGE(Allgather, g, b | e) LARGE(Alltoall, g, b | e)
+
+/* Under a lock with MPI_MODE_NOCHECK, Open MPI never starts a long transfer. A real shared lock serves as well. */
+enum { OPEN_MPI_NOCHECK = 1, OPEN_MPI_SHARED = 2 };
+#define LOCK(name, assertions, then) \
+    BOTH_HOOKS(name, if (mpi->open_mpi_world && assertions & OPEN_MPI_NOCHECK) then; enter_call(), leave_call())
+LOCK(Win_lock, c, (a = OPEN_MPI_SHARED, c ^= OPEN_MPI_NOCHECK)) LOCK(Win_lock_all, a, a ^= OPEN_MPI_NOCHECK)
+
+/* Its local flush of one rank waits for the transfers to all, but starts only that rank's. */
+#define FLUSH_ALL ((int (*)(word))bind_call("PMPI_Win_flush_local_all", NULL, mpi->call)->call)
+BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b), leave_call())
 
 #define CHECKED(name) BOTH_HOOKS(name, check_get_accumulate(mpi, g, i, (void*)j, (void*)k, (void*)l), )
 CHECKED(Get_accumulate) CHECKED(Rget_accumulate)
