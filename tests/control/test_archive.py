@@ -381,3 +381,16 @@ def test_jobs_that_end_faster_than_they_are_measured_do_not_stay_in_memory(world
     jobs = [weakref.ref(world.commands.cancel(world.now, world.key(), id)) for id in ids]
     archive(world, *ids)
     assert sum(job() is not None for job in jobs) <= 1  # one may be being measured
+
+
+def test_a_checkpoint_that_is_being_read_outlasts_the_end_of_its_job(world):
+    job = world.core.jobs[world.start()]
+    world.until(lambda: job.record.saved == 5)
+    world.blobs.put(key := f"jobs/{job.full_id}/state/000000000005-1-a", [b"state"])
+    world.coordinator(job.id).ends_at = 20
+    for _ in range(12):
+        world.core.hold_checkpoint(world.now, job, 5)
+        world.run(5)
+    assert job.ended and key in world.blobs.objects
+    archive(world, job.id)
+    assert key not in world.blobs.objects

@@ -367,3 +367,17 @@ def test_an_attempt_that_starts_clears_the_count_of_those_that_could_not(world: 
     world.until(lambda: world.status(job).state == "running")
     assert "could not start" not in world.status(job).reason
     assert world.core.jobs[job].record.failed_starts == 0
+
+
+def test_reports_that_waited_for_a_paused_leader_do_not_excuse_the_search(world):
+    job = world.core.jobs[world.start()]
+    coordinator, paused_at = world.coordinator(job.id), world.now
+
+    def hear(now, made_at):
+        report = structs.replace(coordinator.report(made_at), made_at=made_at - 12345)
+        world.core.job_report(now, coordinator.name, report)
+        return job.search.is_current(now)
+
+    assert hear(paused_at, paused_at)
+    assert not any(hear(paused_at + 50, paused_at + second) for second in range(1, 8))
+    assert hear(paused_at + 51, paused_at + 51)

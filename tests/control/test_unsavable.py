@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.protocol.api import LimitsChange
 from tests.control.world import World
 
 
@@ -32,6 +33,32 @@ def test_a_shutdown_waits_for_it_until_told_not_to_save(world: World, job: str) 
     assert (world.status(job).state, world.status(job).workers) == ("suspending", 2)
     world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.until(lambda: world.status(job).state == "suspended")
+
+
+@pytest.mark.parametrize("steps", ["down, take over", "down, suspend", "suspend, down", "down, suspend, take over"])
+def test_a_refused_shutdown_leads_to_no_loss(world: World, job: str, steps: str) -> None:
+    for step in steps.split(", "):
+        if step == "down":
+            world.commands.pool.tear_down(world.now, world.key())
+            world.run(400)
+        elif step == "suspend":
+            world.commands.suspend(world.now, world.key(), job)
+            world.run(1)
+        else:
+            world.take_over()
+            world.core.tick(world.now)
+    world.run(30)
+    assert (world.status(job).state, world.status(job).term) == ("suspending", 1)
+    world.coordinator(job).unsavable = None
+    world.until(lambda: world.status(job).state == "suspended")
+    assert world.status(job).saved > 400
+
+
+def test_its_limits_hold_after_a_refused_shutdown(world: World, job: str) -> None:
+    world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100))
+    world.commands.pool.tear_down(world.now, world.key())
+    world.until(lambda: world.status(job).state == "suspended", 410)
+    assert world.status(job).stop_cause == "limit"
 
 
 def test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_may(world: World, job: str) -> None:

@@ -1,5 +1,6 @@
 """A worker's ranks go to real keepers, over sockets, and come back."""
 
+import hashlib
 import os
 import socket
 import threading
@@ -18,12 +19,16 @@ from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
-from ebbtide.protocol.peer import KeepOrder
+from ebbtide.protocol.control import TaskOrder
+from ebbtide.protocol.peer import KeepOrder, RescueCopy
 from ebbtide.runtime.coordinator.copies import choose_keepers
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
+from ebbtide.runtime.worker import checkpoints
 from ebbtide.runtime.worker.copies import give_to_keepers, read_kept
-from ebbtide.snapshot.image import PAGE_BYTES, Image
+from ebbtide.snapshot import known_files
+from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
 from ebbtide.snapshot.pages import read_buffer
+from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.images import SavedRank
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.authority import Authority
@@ -31,6 +36,7 @@ from ebbtide.transport.network import Network
 from ebbtide.transport.stream import Stream
 from tests.conftest import eventually
 from tests.sim.copies import damage
+from tests.sim.tasks import MemoryBlobs
 
 PAGES = 600
 HOSTS = {"own": "127.0.0.1", "partner": "127.0.0.2"}  # between two addresses, a stream is encrypted
@@ -208,3 +214,24 @@ def test_an_unheard_coordinator_deletes_nothing_that_its_offered_copy_needs():
     unrecorded, copy = Unrecorded(), CheckpointRef(20, 1, "copy", "")
     markers = [marker for ref in (offer, of_copy, later, last) for marker in unrecorded.add(ref, copy)]
     assert [(marker.replaced, marker.offer) for marker in markers] == [(None, None), (None, None), (later, copy)]
+
+
+def test_no_copy_builds_on_a_page_that_the_kernel_has_taken(pool):
+    pool.write((1, 1))
+    for iteration in range(2, 8):
+        keeper = pool.machines["own"]._by_job["a"][0]
+        ranges_of(keeper.pages, keeper._held[(1, iteration - 1), 0][0][7:8])[0][:] = bytes(PAGE_BYTES)
+        written = pool.write((1, iteration), recorded=(1, iteration - 1))
+        assert pool.read(written, "own").saved.image.pages == pool.pages.tobytes()
+
+
+def test_a_copy_is_saved_though_the_worker_that_held_its_libraries_open_has_gone(pool, tmp_path, monkeypatch):
+    (path := tmp_path / "libfft.so").write_bytes(b"library")
+    digest = hashlib.sha256(b"library").hexdigest()
+    known = SimpleNamespace(path=bytes(path), sha256=digest, version=known_files.version(path.stat()))
+    monkeypatch.setattr(checkpoints, "decode", lambda head: SimpleNamespace(stored=[known]), raising=False)
+    image = Image(b"head", pool.pages.reshape(-1).data, [MappedFile("/proc/0/fd/9", digest, 7)])
+    order = KeepOrder(pool.addresses, None, False, False)
+    kept = give_to_keepers(pool.keepers, (1, 5), 1, [RankCopy(0, SavedRank(image))], order).ranks
+    writer = checkpoints.PartWriter(TaskOrder("a", 1, 2, "worker"), pool.keepers)
+    assert writer.rescue(CheckpointStore(MemoryBlobs(), "a"), RescueCopy(1, 5, kept, pool.addresses, [])).part

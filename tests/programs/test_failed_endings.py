@@ -12,7 +12,7 @@ from tests.launcher.rig import BIN
 
 PATIENCE_S = 120
 PROGRAM = """
-import os, sys, time
+import os, socket, sys, time
 from mpi4py import MPI
 world, (way, orders) = MPI.COMM_WORLD, sys.argv[1:]
 def note(text):
@@ -21,9 +21,10 @@ def note(text):
         print(text, file=open("notes", "a"), flush=True)
     world.Barrier()
 note(f"began {time.time()}")
-while not (order := world.bcast(max(os.listdir(orders), default=None))):
+while not world.bcast(os.listdir(orders)):
     time.sleep(0.05)
-note(order)
+listener = socket.create_server(("127.0.0.1", 0))  # from here on nothing is saved
+note(order := max(os.listdir(orders)))
 if order == "fail":
     exec(way if world.rank == 0 else "world.Barrier()")
 """

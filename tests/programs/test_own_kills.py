@@ -52,6 +52,26 @@ def test_a_signal_from_outside_that_it_passes_on_is_a_kill(tmp_path, how):
             running.result()
 
 
+VICTIM = f"{sys.executable} -c '{READY}ready(); time.sleep(100)'"
+AROUND_A_VICTIM = {
+    "a stage": (f"{VICTIM}; echo finished", signal.SIGKILL),
+    "a pipe's reader": (f"sleep 100 | {VICTIM}", signal.SIGTERM),
+    "in the background": (f"{VICTIM} & sleep 100", signal.SIGHUP),
+    "after MPI_Finalize": (f"{IN_MPI}MPI.Finalize(){READY}ready(); time.sleep(100)'; true", signal.SIGKILL),
+    "passed on": (f"{sys.executable} -c '{READY}{PASSES_IT_ON['by a handler']}'; true", signal.SIGTERM),
+}
+
+
+@pytest.mark.parametrize("case", AROUND_A_VICTIM)
+def test_a_kill_of_any_process_is_a_kill_of_the_rank(tmp_path, case):
+    script, number = AROUND_A_VICTIM[case]
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, program_spec(["sh", "-c", script], 1), tmp_path)
+        os.kill(eventually(ready_rank, 60), number)
+        with pytest.raises(JobError, match="rank 0 was killed"):
+            running.result()
+
+
 ENDS_ITS_HELPERS = """
 import ctypes, os, pty, signal, subprocess, time
 libc = ctypes.CDLL(None)

@@ -1,6 +1,8 @@
 """The final states are saved before the result hook runs, and checkpoints go on with no controller."""
 
 from ebbtide.store import markers
+from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.images import ImageWriter
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
 
@@ -68,3 +70,11 @@ def test_each_output_is_stored_with_one_checkpoint_only():
     stored = [(one.iteration, one.block) for batch in batches for part in batch.extents for one in store.records(part)]
     assert len(batches) > 2
     assert sorted(stored) == [(step, rank) for step, rank, _ in stage.job.answer().outputs]
+
+
+def test_a_job_whose_images_never_fit_the_store_still_stores_its_result(monkeypatch):
+    def store(*_, **__):
+        raise StoreFullError("it has no room for the libraries")
+
+    monkeypatch.setattr(ImageWriter, "store", store)
+    Stage(Ring(iterations=100), 3).finish_right()

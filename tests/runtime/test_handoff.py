@@ -213,3 +213,15 @@ def test_a_handoff_waits_for_a_member_whose_step_is_longer_than_any_before():
     stage.settle()
     assert stage.report.declined is None
     stage.finish_right()
+
+
+def test_saves_that_follow_each_other_do_not_starve_a_succession():
+    stage = Stage(Ring(iterations=3000), 3)
+    stage.run_to(3)
+    old = stage.tasks[stage.report.task]
+    stage.ground.watchers.append(lambda *_: setattr(old.core.attempt.checkpointer, "due_at", 0.0))
+    for task in stage.members:
+        task.upload_s = 3.0
+    stage.run(5)
+    stage.resize(3, move_coordinator=True)
+    assert stage.run(30, until=lambda: stage.notes("succeeded"))

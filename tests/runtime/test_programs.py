@@ -128,6 +128,15 @@ def test_a_program_that_gets_nowhere_renews_no_lease_and_stalls():
     assert not renewals and "stall_s" in stage.notes("broken")[0]["cause"]
 
 
+def test_a_program_that_falls_quiet_is_saved_once():
+    stage = six_ranks("program")
+    stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step) == (2, 10) else 0.1
+    stage.run(25)
+    assert len(stage.saves) == 1
+    stage.run(200)
+    assert len(stage.saves) == 1 and stage.report.iteration == stage.saved.iteration
+
+
 def test_a_program_that_wakes_from_a_long_sleep_has_rounds_and_checkpoints_again():
     stage = six_ranks("program")
     stage.habits.cost_s = lambda shell, rank, step: 100 if (rank, step) == (2, 10) else 0.1

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import pytest
 
+from ebbtide.control.core import backoff
 from ebbtide.directory.sharing import Clash
 from ebbtide.launcher import interface as ranks
 from ebbtide.runtime.coordinator import copies, failures
@@ -442,3 +443,60 @@ def test_a_full_store_does_not_cost_the_output_in_the_copy_that_an_attempt_began
     story.world.run(25)
     blobs.capacity = room
     story.world.finish()
+
+
+def test_a_job_that_fails_after_a_refused_copy_saves_the_one_before(tell):
+    story = tell(iterations=80)
+    copy, world = story.await_copies(3), story.world
+    for machine in story.machines:
+        world.cloud.agents[machine].keepers[story.job]._is_closed = True
+    world.until(lambda: not world.told("copy_made")[-1]["whole"])
+    fail_in_a_step(story)
+    world.until(lambda: story.record.state == "failed", within_s=15)
+    assert story.record.saved == copy.ref.iteration
+
+
+def test_a_job_that_fails_after_its_last_step_saves_its_copy(tell):
+    story = tell(iterations=30)
+    story.await_copies(2)
+    story.world.until(lambda: story.world.told("iteration")[-1].get("last"))
+    copy = story.record.copy
+    fail_in_a_step(story)
+    story.world.until(lambda: story.record.state == "failed", within_s=15)
+    assert story.record.saved == copy.ref.iteration
+
+
+@pytest.mark.parametrize("is_spoiled", [False, True])
+def test_a_program_that_aborts_saves_its_copy_before_its_ending(is_spoiled, tell):
+    story = tell(iterations=60, model="program")
+    copy, saved, world = story.await_copies(3), story.record.saved, story.world
+    for machine in copy.holders if is_spoiled else ():
+        story.spoil(machine, "flipped")
+    world.judge.jobs[story.job].asked.add("bug")
+    next(task for task in world.tasks() if task.order.role == "worker").ranks._tell(ranks.Aborted(5, "a bug"))
+    world.until(lambda: story.record.state == "failed", within_s=30)
+    assert story.record.failed_ending.ending.status == 5
+    world.client.ask("resume", story.job)
+    assert story.await_recovery() == (saved if is_spoiled else copy.ref.iteration)
+    world.finish()
+
+
+def test_a_job_that_is_given_up_with_no_worker_left_takes_an_attempt_to_save_its_copy(tell, monkeypatch):
+    story = tell(iterations=60)
+    copy, world = story.await_copies(3), story.world
+    world.judge.jobs[story.job].asked.add("bug")
+    monkeypatch.setattr(backoff, "reason_to_give_up", lambda *_: "a bug")
+    for task in world.tasks():
+        world.faults.crash_task(task)
+    world.until(lambda: story.record.state == "failed", within_s=30)
+    assert story.record.saved == copy.ref.iteration
+
+
+def test_a_job_that_is_cancelled_while_it_recovers_saves_its_copy(tell):
+    story = tell(iterations=60, upload_s=2)
+    copy, world = story.await_copies(3), story.world
+    world.client.ask("cancel", story.job)
+    for task in world.tasks():
+        world.faults.crash_task(task)
+    world.until(lambda: story.record.state == "cancelled", within_s=20)
+    assert story.record.saved >= copy.ref.iteration

@@ -3,6 +3,8 @@
 What a seed means shifts with every change to the code, so each bug that a seed has found is pinned here instead.
 """
 
+import math
+
 import pytest
 
 from ebbtide.protocol.api import LimitsChange
@@ -399,3 +401,30 @@ def test_with_no_controller_a_job_gives_up_its_machines_at_its_limit():
         world.faults.lose_every_controller(200)
         world.run(110)
         assert world.cloud.inventory.held == 0
+
+
+def test_a_store_that_takes_no_writes_costs_no_checkpoint_that_was_made_with_no_controller():
+    with World(0, speed=1, step_s=0.2).running() as world:
+        job = start(world, 2, 100)
+        world.faults.lose_every_controller(70)
+        world.run(60)
+        newest = max(iteration for *_, iteration in world.judge.announcements())
+        world.ground.blobs.capacity = 0
+        world.faults.crash_task(next(task for task in world.tasks() if task.order.role == "coordinator"))
+        world.run(200)
+        world.ground.blobs.capacity = math.inf
+        world.until(lambda: record(world, job).term == 2)
+        assert record(world, job).restore.iteration == newest
+
+
+def test_with_no_controller_a_job_keeps_its_machines_while_it_waits_to_store_its_end():
+    with World(0, speed=1, step_s=0.2).running() as world:
+        job = start(world, 4, 30)
+        world.faults.lose_every_controller(280)
+        world.until(lambda: any(facts.get("last") for facts in world.told("iteration")[-1:]))
+        world.ground.blobs.down = True
+        world.run(200)
+        assert not world.told("powering off")
+        world.ground.blobs.down = False
+        world.finish()
+    assert record(world, job).rollbacks == 0

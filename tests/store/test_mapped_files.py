@@ -272,3 +272,13 @@ def test_no_order_of_saves_deletions_and_failures_loses_a_file(libraries, monkey
     outcomes = {seed: race(seed, libraries) for seed in range(1500)}
     assert sum(saves for saves, _ in outcomes.values()) > 1500
     assert not any(left for seed, (_, left) in outcomes.items() if seed % 6 == 2), "with no fault, nothing is left"
+
+
+@pytest.mark.parametrize("suffix", [".0", ".open"])
+def test_a_pack_that_cannot_be_read_keeps_no_job_from_saving(blobs, libraries, suffix, tmp_path):
+    expected = contents(blobs, store_for_all_jobs(blobs, "first", libraries))
+    (path,) = (tmp_path / "store/mapped").rglob(f"*{suffix}")
+    path.unlink()
+    path.symlink_to(path.name)
+    blobs.sizes = lambda prefix: dict.fromkeys(blobs.keys(prefix), 1)  # a bad sector does not hide a file's size
+    assert contents(blobs, store_for_all_jobs(blobs, "second", libraries)) == expected

@@ -224,3 +224,13 @@ def test_a_bucket_without_the_mark_takes_no_write_and_is_marked_only_if_it_is_ou
     open_blobs(bucket).put("jobs/a/b", [b"x"])
     marks.mark_if_ours(bucket, "ours", ["jobs/a/b"])
     assert bytes(open_blobs(structs.replace(bucket, owner="ours")).get("jobs/a/b")) == b"x"
+
+
+@pytest.mark.parametrize("foreign", ["logs//march.csv", "logs/a\tb"])
+def test_a_strangers_odd_key_spoils_no_listing(mock_s3, bucket, foreign):
+    blobs = marked(bucket)
+    client = boto3.client(
+        "s3", endpoint_url=mock_s3, region_name="us-east-1", aws_access_key_id="dummy", aws_secret_access_key="dummy"
+    )
+    client.put_object(Bucket=bucket.bucket, Key=foreign, Body=b"")
+    assert blobs.keys("jobs/none/") == []

@@ -47,7 +47,7 @@ from ebbtide.job.process import crashes, supervisor
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
-from ebbtide.runtime.store_io import report_calls_to
+from ebbtide.runtime.store_calls import report_calls_to
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport import identity, sockets

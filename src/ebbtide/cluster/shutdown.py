@@ -126,7 +126,7 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
         for job in saving:
             waited[job.id] = waited[job.id][0] if job.id in waited else job.iteration, job.reason
         if (
-            all(job.unsavable and job.stop_cause == "shutdown" for job in saving)
+            all(job.unsavable and job.stop_cause in ("shutdown", "request") for job in saving)
             and time.monotonic() > began + UNSAVABLE_S
         ):
             raise UnsavableError(

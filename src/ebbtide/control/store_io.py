@@ -23,6 +23,8 @@ def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]
     """Returns the outcome, or `Failed`. It never raises and never retries, because the core decides when to retry."""
     try:
         return _perform(blobs, request, still_leads)
+    except markers.CannotCloseError as error:
+        return requests.Failed(str(error), is_down=True)
     except Exception as error:
         return requests.Failed(
             str(error) or repr(error), isinstance(error, DamagedError), is_denied=isinstance(error, DeniedError)

@@ -19,6 +19,7 @@ from ebbtide.store.images import first_equal, runs_of
 
 ROOM_SHARE = 0.25  # of a machine's memory
 CHECK_EVERY = 61  # each copy checks one in this many of the pages that it may build on, and the next checks others
+_PROBED_WORDS = range(0, PAGE_BYTES // 8, 73)  # and every page that has zeros in all these words
 _NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
@@ -157,6 +158,10 @@ class Keeper:
     def _seems_intact(self, slots: Numbers, iteration: int) -> bool:
         """Pages that the kernel has taken back read as zeros, and would otherwise pass from copy to copy."""
         sample = slots[np.random.default_rng(iteration).integers(min(CHECK_EVERY, len(slots))) :: CHECK_EVERY]
+        words, zeroed = np.frombuffer(self.pages, np.uint64).reshape(-1, PAGE_BYTES // 8), slots
+        for word in _PROBED_WORDS:
+            zeroed = zeroed[words[zeroed, word] == 0]
+        sample = np.union1d(sample, zeroed)
         return hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes()
 
     def _find_slots(self, put: Put) -> tuple[Numbers, Arrival]:

@@ -14,7 +14,9 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.base import linux, niceness
+from ebbtide.base.diskspace import lacks_room
 from ebbtide.base.task_folders import machine_around
+from ebbtide.directory.errors import DiskFull
 from ebbtide.directory.noting import CONSTRUCTING
 from ebbtide.directory.rank_files import RankFiles
 from ebbtide.directory.shipped import SHIPPED_AT
@@ -96,6 +98,11 @@ class _Except:
         return None if is_within(path, self.folder) else self.watcher.before(event)
 
 
+def _check_room(mapped: str) -> None:
+    if lacks_room(Path(mapped).parent):
+        raise DiskFull(mapped)
+
+
 class Resident:
     """Whatever takes time goes through `then`, so that a rank's operations never overlap."""
 
@@ -131,7 +138,8 @@ class Resident:
 
     @property
     def is_alive(self) -> bool:
-        return self.process is not None and not self.process.ended.done() and self._mpi_status is None
+        process = self.process
+        return process is not None and not (process.ended.done() or process.outside_kill) and self._mpi_status is None
 
     @property
     def is_active(self) -> bool:
@@ -351,6 +359,7 @@ class Resident:
             on_process_end=self._on_process_end,
             before_process_end=self._before_process_end,
             after_exec=self._after_exec,
+            on_map_fault=_check_room,
         )
         return setup, str(files.cwd)
 
@@ -421,6 +430,7 @@ class Resident:
         self._launchers.discard(pid)
         if pid == self._mpi_pid:
             self._mpi_status = status
+        if not self.is_alive:
             self.notify()
 
     async def _see_out(self, process: Rank) -> None:
@@ -452,6 +462,8 @@ class Resident:
 
     def _judge(self, status: int) -> interface.Event | None:
         """None for an orderly end."""
+        if self.process and self.process.outside_kill:
+            return self._as_kill(self.process.outside_kill)
         if crash := self._as_kill(self._mpi_status or 0) or self._as_kill(status):
             return crash
         if self.hooks:

@@ -193,6 +193,7 @@ class Directive(Struct, frozen=True, tag=True):
     saves_soon: bool = False  # take a checkpoint at the next boundary, whatever it costs
     shares_files: bool = False  # the job has left private mode, so all its ranks must have one directory
     copies: CopyPlan = field(default_factory=CopyPlan)
+    failing: str | None = None  # the attempt is only to save its fast copy, and then to fail with this error
 
 
 class Change(Struct, frozen=True):
@@ -276,3 +277,4 @@ class JobReport(Struct, frozen=True, tag=True):
     # Now and then, five little-endian float32 for each rank: its task, its bytes of memory, and the parts of the latest
     # seconds for which it used a processor, did not wait for other ranks, and its worker waited for a core.
     ranks: bytes = b""
+    made_at: float | None = None  # on the coordinator's own clock

@@ -70,6 +70,7 @@ class CopySchedule(Struct, array_like=True):
     tip: Manifest | None = None  # of the newest, whole or not, if no saved checkpoint is later
     is_store_slow: bool = False
     extra_gap_s: float = 0.0  # how much later than otherwise the next save may come, while copies cover the job
+    whole: Manifest | None = None  # of the newest that the keepers have taken
 
 
 class Unpublished(Struct, frozen=True, array_like=True):

@@ -12,6 +12,7 @@ from weakref import WeakValueDictionary
 
 from ebbtide.base.trouble import Trouble
 from ebbtide.runtime.context import TaskContext
+from ebbtide.runtime.store_calls import report_call, report_silences_to
 from ebbtide.runtime.store_settings import open_store
 from ebbtide.store.blobs import (
     UPLOADS_AT_ONCE,
@@ -38,19 +39,6 @@ FIRST_RETRY_S, LAST_RETRY_S = 0.2, 5.0
 T = TypeVar("T")
 
 
-def _ignore(trouble: str | None) -> None:
-    pass
-
-
-_on_call: Callable[[str | None], None] = _ignore
-
-
-def report_calls_to(on_call: Callable[[str | None], None]) -> None:
-    """After each of this process's calls to the store, `on_call` gets the cause of its failure, if it failed."""
-    global _on_call
-    _on_call = on_call
-
-
 def retry_until_answered(
     network: Network, call: Callable[[], T], on_trouble: Callable[[Trouble], None], waits_for_room: bool = True
 ) -> T:
@@ -62,10 +50,10 @@ def retry_until_answered(
         except BlobsError as error:
             if isinstance(error, StoreFullError) and not waits_for_room:
                 raise
-            _on_call(None if isinstance(error, StoreFullError) else str(error))
+            report_call(None if isinstance(error, StoreFullError) else str(error))
             on_trouble(error.trouble)
         else:
-            _on_call(None)
+            report_call(None)
             return answer
         time.sleep(wait_s * random.uniform(0.5, 1))  # or all of a job's workers would try again at the same moment
         wait_s = min(2 * wait_s, LAST_RETRY_S)
@@ -140,6 +128,7 @@ class BackgroundStore:
     ) -> None:
         self._context, self._on_delayed, self._on_damaged, self._act = context, on_delayed, on_damaged, act
         self._loop = asyncio.get_running_loop()
+        report_silences_to(self.delayed)
         self.upload_rate = UploadRate()
         self._uploads: WeakValueDictionary[int, _Upload] = WeakValueDictionary()  # the newest of each iteration
 

@@ -11,6 +11,7 @@ from typing import Any, cast
 
 import msgspec
 
+from ebbtide.runtime.store_calls import WatchedStore
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import Blobs, BlobsError, BlobsSpec, S3Spec
 
@@ -24,7 +25,9 @@ def follow(file: Path) -> None:
 
 
 def open_store(spec: BlobsSpec) -> Blobs:
-    return cast(Blobs, _Following(spec, _file)) if _file and isinstance(spec, S3Spec) else open_blobs(spec)
+    if not isinstance(spec, S3Spec):
+        return cast(Blobs, WatchedStore(open_blobs(spec)))
+    return cast(Blobs, _Following(spec, _file)) if _file else open_blobs(spec)
 
 
 class _Following:

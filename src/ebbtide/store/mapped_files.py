@@ -18,7 +18,7 @@ from contextlib import suppress
 from itertools import accumulate
 
 from ebbtide.snapshot.image import MappedFile
-from ebbtide.store.blobs import COPY_SUFFIX, Blobs
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, Spares
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
@@ -98,8 +98,10 @@ def _join_any(blobs: Blobs, job: str, folder: str) -> Span | None:
         sizes = blobs.sizes(folder)
         for pack in sorted(_packs_with(_INDEX, sizes) - tried):
             tried.add(pack)
-            if span := _join(blobs, job, pack, is_new=pack in awaited):
-                return span
+            _enter(blobs, job, pack)
+            with suppress(BlobsError):  # the store has just taken a write, so only this pack is unreadable
+                if span := _join(blobs, job, pack, is_new=pack in awaited):
+                    return span
         awaited = {pack for pack in _packs_with(_OPEN, sizes) - tried if not holds(blobs, f"jobs/{job}/{pack}")}
         quiet_looks = 0 if (listed := sum(sizes.values())) > most_bytes else quiet_looks + 1
         if not awaited or quiet_looks == len(QUIET_GAPS_S):
@@ -114,7 +116,6 @@ def _packs_with(suffix: str, keys: Iterable[str]) -> set[str]:
 
 def _join(blobs: Blobs, job: str, pack: str, is_new: bool) -> Span | None:
     """The pack is read and mended, unless another job has written it while this one waited."""
-    _enter(blobs, job, pack)
     if not holds(blobs, pack + _OPEN):
         return None
     with suppress(DamagedError):

@@ -19,13 +19,17 @@ from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.values import checksum
-from ebbtide.store.blobs import Blobs, MissingBlobError
+from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.redundancy import DamagedError, from_either_copy, get_unchecked, original, put_twice, verify
 
 FORMAT = 2  # 1 had no checksum
 _CLOSED = "closed"
 _MARKER_KEY = re.compile(r".*/\d{12}-[01]{2}u?-[0-9a-f]+")
+
+
+class CannotCloseError(BlobsError):
+    """There is a checkpoint to adopt, but the store takes no writes. That is an outage, to be waited out."""
 
 
 class _Marker(Struct, frozen=True):
@@ -70,7 +74,10 @@ def adopt(blobs: Blobs, job: str, attempt: int, after: CheckpointRef | None) -> 
 
     if newest() is None:
         return None
-    blobs.put(f"{folder}{_CLOSED}-{secrets.token_hex(8)}", [b""])
+    try:
+        blobs.put(f"{folder}{_CLOSED}-{secrets.token_hex(8)}", [b""])
+    except BlobsError as error:
+        raise CannotCloseError(f"the store has a later checkpoint, and taking it needs a write: {error}") from error
 
     def read(key: str) -> CheckpointRef:
         ref = _read_marker(blobs, key)

@@ -24,7 +24,7 @@ from typing import TYPE_CHECKING, Literal, TypeVar
 import msgspec
 import numpy as np
 import obstore
-from obstore.exceptions import BaseError
+from obstore.exceptions import BaseError, InvalidPathError
 from obstore.store import S3Store
 
 from ebbtide.store.blobs import (
@@ -125,7 +125,10 @@ class S3Blobs:
             found = {entry["path"]: entry["size"] for page in obstore.list(store, folder) for entry in page}
             # obstore takes any web page for a last, empty page of the listing.
             if self._spec.owner and prefix < MARKS and len(found) % _LISTED_AT_ONCE == 0:
-                found |= _list_past(store, prefix, max(found, default=folder))
+                try:
+                    found |= _list_past(store, prefix, max(found, default=folder))
+                except InvalidPathError:  # a stranger's key, which obstore rejects. Only a real listing has one
+                    self._check_mark(store)
             return {key: size for key, size in found.items() if is_key(key)}
 
         return self._anywhere(f"list {prefix}", listing)

@@ -168,11 +168,12 @@ class Archiver:
         return isinstance(request, UpdateArchive) and any(each.job.entry.id == job for each in request.add)
 
     def keep(self, job: Job, since: float) -> None:
-        """Queues an ended job for archiving."""
+        """Queues an ended job for archiving. That waits while a client reads a checkpoint that it would delete."""
         self.release(job.id)
         self.ended[job.id] = job
         imageless = tuple(job.work.restorable) if job.work.is_final else ()
-        self.sweeps.add(job.full_id, job.record.keep_from, since + LINGER_S, imageless)
+        due_at = max(since + LINGER_S, job.readers.held_until(job.record.keep_from))
+        self.sweeps.add(job.full_id, job.record.keep_from, due_at, imageless)
 
     def release(self, job: str) -> None:
         """Stops archiving a job that runs again or is deleted."""

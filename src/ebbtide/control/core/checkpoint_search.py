@@ -8,7 +8,23 @@ from ebbtide.job.spec import CheckpointRef
 
 CURRENT_REPORTS = 3  # a coordinator that has missed this many reports may have saved more than the controller knows
 RETRY_S = 1.0
+_MOST_CLOCK_RATIO = 1.1  # generous, so that the dates soon catch up if a machine's clock has stood still
 PATIENCE_S = 60.0  # if a search fails for this long in a store that is up, the job goes on without it
+
+
+class ReportDates:
+    """Tells when one coordinator's reports were made. A paused leader or a cut link may have held them up."""
+
+    def __init__(self) -> None:
+        self._made_at, self._dated = 0.0, math.inf
+
+    def date(self, now: float, made_at: float | None) -> float:
+        """Turns a time of the coordinator's clock into one of the leader's, by the report that came most promptly."""
+        if made_at is None:
+            return now
+        self._dated = min(now, self._dated + (made_at - self._made_at) * _MOST_CLOCK_RATIO)
+        self._made_at = made_at
+        return self._dated
 
 
 class CheckpointSearch:

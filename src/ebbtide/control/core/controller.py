@@ -268,6 +268,13 @@ class Controller:
                 case store_requests.FindExpired():
                     self.retention.found(now, request, outcome)
 
+    def hold_checkpoint(self, now: float, job: Job, iteration: int) -> None:
+        if self.jobs.get(job.id) is job:
+            job.readers.hold(now, iteration, job.work.restorable)
+            self.outbox.resend_directives([job.id])
+            if job.ended and job.readers.held_until(job.record.keep_from) > now:
+                self.archiver.keep(job, now)
+
     def store_arrived(self, at: float) -> None:
         """The checkpoint store was made, or copied to its present place, at this time. Infinite while not known."""
         self._context.store.arrived_at = at

@@ -39,11 +39,13 @@ class GarbageCollector:
         self._in_flight.pop(job, None)
 
     def advance(self, now: float) -> None:
-        for job, (due_at, listing) in list(islice(self._waiting.items(), _AT_ONCE - len(self._in_flight))):
-            if now >= max(due_at, self._paused_until):
-                del self._waiting[job]
-                self._in_flight[job] = listing
-                self._outbox.request(listing)
+        if now < self._paused_until:
+            return
+        due = (listing for due_at, listing in self._waiting.values() if now >= due_at)
+        for listing in list(islice(due, _AT_ONCE - len(self._in_flight))):
+            del self._waiting[listing.job]
+            self._in_flight[listing.job] = listing
+            self._outbox.request(listing)
 
     def done(self, now: float, request: ListUnneeded | DeleteKeys, outcome: Outcome) -> None:
         """Ignores the store_requests of another queue, and of a job that was dropped meanwhile."""

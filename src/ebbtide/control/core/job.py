@@ -322,12 +322,13 @@ class Job:
             self.outbox.note("stopping", job=self.id, begins=not was_stopping)
         self.room.wait = self.place = None
         if self.is_stopped:
-            record.backfill = None
+            record.backfill = record.failing = None
             self.work.release_copy()
         if record.state == "queued":  # it is admitted as a new job is, and not by what its policy last wished for
             self.sizing.recommendation = self.sizing.resize_reason = None
         if record.state != "suspending":
             record.suspending_at = record.stop_by = None
+            record.is_shutting_down = False
             self.attempt.saved_while_stopping = False
             if record.state != "suspended":
                 record.stop_cause = None

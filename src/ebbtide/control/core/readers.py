@@ -18,6 +18,10 @@ class Readers:
     def held(self) -> list[CheckpointRef]:
         return list(self._until)
 
+    def held_until(self, keep_from: int) -> float:
+        """When the last hold ends on a checkpoint of an iteration before `keep_from`."""
+        return max((until for ref, until in self._until.items() if ref.iteration < keep_from), default=0.0)
+
     def hold(self, now: float, iteration: int, kept: Sequence[CheckpointRef]) -> None:
         """Begins or renews a hold, unless that checkpoint is neither `kept` nor held any longer."""
         self._until |= {ref: now + HOLD_S for ref in (*kept, *self._until) if ref.iteration == iteration}

@@ -171,6 +171,8 @@ class JobRecord(Record):
     spared_until: float = 0.0  # a preemption was called off, and no other is tried until then
     failed_ending: CheckpointRef | None = None  # the files, output and status with which it failed, until it is resumed
     saved_at: float = 0.0  # when its newest checkpoint was recorded, or its owner ended the wait for that
+    is_shutting_down: bool = False  # a shutdown waits for its suspension on request, which is therefore not called off
+    failing: str | None = None  # the error with which it fails, once one more attempt has saved its fast copy
     failed_restores: int = 0  # attempts in a row that could not restore their ranks
     unrestored: CheckpointRef | None = None  # a newer checkpoint that could not be restored, until the job passes it
 

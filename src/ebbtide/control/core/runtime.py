@@ -11,6 +11,7 @@ runtime that needs others must add them to `protocol.control`.
 from typing import Protocol
 
 from ebbtide.control.core import backoff
+from ebbtide.control.core.checkpoint_search import ReportDates
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import loads, recovery, reports
 from ebbtide.control.core.job_log import RESIZES_A_PAGE
@@ -51,6 +52,7 @@ class BlockRuntime:
         self._job = job
         self._outbox = job.context.outbox
         self._serials: dict[int, int] = {}  # of each coordinator's newest report
+        self._dates: dict[int, ReportDates] = {}
         self._announced: tuple[int, Phase | None] = (0, None)  # the assignment and phase of the last report
 
     def launch_spec(self, identity: Identity, blobs: BlobsSpec) -> LaunchSpec:
@@ -101,6 +103,7 @@ class BlockRuntime:
             limit_s=self._limit_s(),
             limit_from_start=record.term_began_at is None,
             copies=self._copy_plan(),
+            failing=record.failing,
         )
         return dict.fromkeys(coordinators, directive)
 
@@ -112,10 +115,12 @@ class BlockRuntime:
             return True
         if report.task not in self._serials:
             self._serials = {task: serial for task, serial in self._serials.items() if task in job.tasks.by_number}
+            self._dates = {task: self._dates[task] for task in self._serials}
         self._serials[report.task] = report.serial
         # Successors have higher numbers, so a lower one is a predecessor's report that was late.
         in_charge = report.phase not in ("waiting", "succeeded") and report.task >= job.tasks.record.in_charge
-        job.search.heard(now, job.context.heartbeats.job_interval_s, report.has_newer if in_charge else None)
+        made_at = self._dates.setdefault(report.task, ReportDates()).date(now, report.made_at)
+        job.search.heard(made_at, job.context.heartbeats.job_interval_s, report.has_newer if in_charge else None)
         if in_charge:
             self._apply(now, report)
         if report.broken and job.has_tasks:

@@ -44,6 +44,7 @@ class Progress:
     is_storing: bool  # a checkpoint is on its way to a store that is taking it
     is_unsavable: bool
     has_saved: bool  # during this stop, though the job had run past that checkpoint
+    is_unheard: bool  # by a new leader, which therefore knows nothing of the above
 
 
 class Stopping:
@@ -57,13 +58,15 @@ class Stopping:
         """Whether the job is to save all its work, or else run on. That holds for a preemption too."""
         return self._record.stop_cause in (None, "request", "preempt")
 
+    @property
+    def is_for_shutdown(self) -> bool:
+        return self._record.stop_cause == "shutdown" or self._record.is_shutting_down
+
     def merge_with_shutdown(self, cause: StopCause) -> bool:
         """A request replaces a shutdown as the cause, since `resume --all` is for the shutdown's jobs."""
         record = self._record
         if are_both := {cause, record.stop_cause} == {"request", "shutdown"}:
-            record.stop_cause = "request"
-            if record.suspending_at is not None and record.stop_by is None:  # so that it cannot be called off
-                record.stop_by = record.suspending_at + self._patience_s
+            record.stop_cause, record.is_shutting_down = "request", record.state == "suspending"
         return are_both
 
     def set_deadline(self, now: float, cause: StopCause, save: bool) -> None:
@@ -79,8 +82,10 @@ class Stopping:
             return Verdict.SAVED
         if record.stop_by is not None and now >= record.stop_by:
             return Verdict.TIME_IS_UP
-        may_call_off = self.is_on_request and record.stop_by is None
-        if progress.is_unsavable and record.stop_by is None and (may_call_off or record.stop_cause == "shutdown"):
+        if progress.is_unheard:
+            return Verdict.WAIT
+        may_call_off = self.is_on_request and record.stop_by is None and not self.is_for_shutdown
+        if progress.is_unsavable and record.stop_by is None and (may_call_off or self.is_for_shutdown):
             # Nobody has asked for its work to be dropped. A shutdown waits, while the job runs on and tries again.
             return Verdict.UNSAVABLE if may_call_off and waited_s > UNSAVABLE_S else Verdict.WAIT
         if waited_s <= self._patience_s * (_STORING_FACTOR if progress.is_storing else 1):

@@ -11,6 +11,7 @@ adds what it returned. An attempt that is restored from the first goes straight 
 the second, which holds its files and output. Neither waits for the saving of a fast copy, which is given up.
 """
 
+from ebbtide.base.trouble import Kind
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken
 from ebbtide.runtime.actions import Send
@@ -20,6 +21,7 @@ from ebbtide.runtime.coordinator.holds import Hold, Purpose, Stage
 from ebbtide.runtime.coordinator.notices import Notices
 from ebbtide.runtime.coordinator.rounds import Round
 
+PROBED_S = 3.5  # by this age of a quiet round, the probes have shown whether every rank waits in MPI
 FINAL_TRIES = 3  # to save the ranks whole after the last iteration, before the job settles for their states
 
 
@@ -38,6 +40,26 @@ class Boundaries:
             self._plan_hold(now, iteration)
         if self._holds.current is None:
             self._schedule(now, iteration)
+
+    def is_owed(self, now: float, all_wait: bool) -> bool:
+        """Whether a quiet program needs a boundary: for a resize, a stop, or to save what it did before it fell quiet.
+
+        Ranks that `all_wait` in MPI are not saved unasked, since a resume should go back to before their deadlock.
+        """
+        attempt, holds, base = self._attempt, self._holds, self._checkpointer.base
+        if self._reconfig.pending or attempt.is_suspending(now):
+            return True
+        if all_wait or holds.unsavable or attempt.program.active_until <= (base.iteration if base else 0):
+            return False
+        is_due = holds.current is not None or self._is_checkpoint_due(now, self._rounds.iteration + 2)
+        return is_due and self._rounds.age_s(now) > PROBED_S
+
+    def end_without_images_if_full(self) -> None:
+        """A job that has never had room for its ranks' images settles for its states and its result."""
+        checkpointer, trouble = self._checkpointer, self._checkpointer.trouble
+        if trouble and trouble.kind is Kind.STORE_FULL and not (checkpointer.base or checkpointer.result_ordered):
+            self._final_refusals = FINAL_TRIES
+            self._out += checkpointer.give_up(before=self._rounds.iteration + 1)
 
     def review_hold(self, now: float, hold: Hold) -> bool:
         """Has the ranks captured once they stand at the boundary, uses the capture, and then lets them go on.
@@ -197,7 +219,7 @@ class Boundaries:
         """Ranks that cannot be saved whole still give their states. Those are stored only with the result, since a job
         that went on from states alone might lack something."""
         holds, layout, iteration = self._holds, self._reconfig.layout, self._rounds.iteration
-        hold = holds.current or holds.plan(iteration, layout)
+        hold = holds.current or holds.plan(iteration, layout, images=self._final_refusals < FINAL_TRIES)
         holds.advance(now, may_capture=True)
         if hold.stage is Stage.REFUSED and hold.images:
             holds.release(now, layout)

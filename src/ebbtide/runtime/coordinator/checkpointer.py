@@ -136,8 +136,8 @@ class Checkpointer:
 
     @property
     def unsaved_copy(self) -> Manifest | None:
-        tip = self.copies.schedule.tip
-        return tip if tip and tip.kept and not (self.base and self.base.iteration >= tip.iteration) else None
+        copy = self.copies.schedule.whole
+        return copy if copy and not (self.base and self.base.iteration >= copy.iteration) else None
 
     @property
     def saved_images(self) -> list[Extent]:
@@ -219,7 +219,7 @@ class Checkpointer:
     def fetched(self, manifest: Manifest, pieces: list[Piece]) -> None:
         self._to_restore, self.trouble = pieces, None
         if manifest.kept:
-            self.copies.schedule = CopySchedule(tip=manifest, is_store_slow=True)
+            self.copies.schedule = CopySchedule(tip=manifest, is_store_slow=True, whole=manifest)
         else:
             self.base = manifest
 
@@ -302,6 +302,9 @@ class Checkpointer:
         actions = self.give_up(before=sys.maxsize)
         self._save, self._copy = _Save(copy.iteration, False, False, set(helpers), copy.gauge, now, of_copy=copy), None
         return [*actions, Note("rescuing_copy", {"iteration": copy.iteration})]
+
+    def abandon_rescue(self) -> None:
+        self._save = self.trouble = None
 
     def share_out(self, save: SaveOrder, layout: EpochLayout) -> dict[int, SaveOrder]:
         """Each member's order. It names the last images of that member's ranks, so that only changes are stored."""
@@ -416,6 +419,8 @@ class Checkpointer:
         assert copy
         took_s = now - copy.began
         is_whole = self.copies.committed(ref, manifest.kept, copy.cpu_s, took_s - copy.files_s)
+        if is_whole:
+            self.copies.schedule.whole = manifest
         self._copied_files_s += copy.files_s
         self.trouble = self.trouble if self._save else None
         facts = {"iteration": ref.iteration, "key": ref.key, "whole": is_whole, "refusals": copy.refusals}

@@ -259,6 +259,7 @@ class Coordinator:
             self._begin_finishing(now)
         else:
             self._boundaries.schedule_or_hold(now, first + 1)
+        attempt.failed = directive.failing
 
     def _take_charge(self, now: float) -> None:
         self.attempt.phase = "running"
@@ -280,6 +281,7 @@ class Coordinator:
         if self.attempt.directive is None and state.directive:
             self.on_directive(now, state.directive)
         early = self._succession.take_over(now, predecessor, state)
+        self.attempt.program.active_until = state.epoch.first
         self._reporter.start_clock(now - state.running_s)
         self._take_charge(now)
         self._boundaries.schedule_or_hold(now, state.epoch.first + 1)
@@ -309,6 +311,7 @@ class Coordinator:
         attempt, iteration = self.attempt, self.attempt.rounds.iteration
         attempt.program.is_quiet = iteration != peer.SETUP and not any(done.progressed for done in ended.dones.values())
         if not attempt.program.is_quiet:
+            attempt.program.active_until = iteration + 1
             self._failures.watchdog.next_round()
         attempt.claim.charge(now, ended)
         if ended.final or iteration == peer.SETUP:
@@ -360,12 +363,12 @@ class Coordinator:
     def _end_timed_round(self, now: float, least_s: float = SHORTEST_ROUND_S) -> None:
         """A program has no steps, so each tick ends a round.
 
-        A quiet program gets a boundary only if one is asked for, so that hanging never looks like progress.
+        A quiet program gets a boundary only if one is owed, so that hanging never looks like progress.
         """
         attempt, rounds = self.attempt, self.attempt.rounds
         if attempt.phase != "running" or rounds.current is None or rounds.age_s(now) < least_s:
             return
-        if not attempt.program.is_quiet or attempt.reconfig.pending or attempt.is_suspending(now):
+        if not attempt.program.is_quiet or self._boundaries.is_owed(now, self._failures.watchdog.all_wait):
             self._out.append(Send(rounds.current.layout.members, peer.EndRound(rounds.iteration)))
 
     def _review_fence(self) -> None:
@@ -391,10 +394,8 @@ class Coordinator:
             if attempt.phase == "running" and not attempt.rounds.in_first:
                 attempt.reconfig.advance(now, attempt.rounds, attempt.meter)
                 boundaries.give_up_late_checkpoint(now)
-            elif attempt.phase == "finishing" and checkpointer.idle and not checkpointer.result_ordered:
-                boundaries.order_closing_checkpoint(now)
-            elif attempt.phase == "finishing":
-                self._out += checkpointer.give_up(attempt.rounds.iteration, only_saving_of_copy=True)
+            elif attempt.phase == "finishing" and not self._failures.rescue.delays_ending(now):
+                self._review_finishing(now)
             if attempt.phase == "running" and (hold := attempt.holds.current) and boundaries.review_hold(now, hold):
                 self._begin_round(now)
             self._review_fence()
@@ -403,6 +404,14 @@ class Coordinator:
             boundaries.pace_upload(now)
             self._release_unneeded_tasks()
         self._out += self._reporter.review(now, heartbeat, self._failures.delays_report(now))
+
+    def _review_finishing(self, now: float) -> None:
+        attempt, checkpointer = self.attempt, self.attempt.checkpointer
+        if checkpointer.idle and not checkpointer.result_ordered:
+            self._boundaries.order_closing_checkpoint(now)
+        else:
+            self._out += checkpointer.give_up(attempt.rounds.iteration, only_saving_of_copy=True)
+            self._boundaries.end_without_images_if_full()
 
     def _release_unneeded_tasks(self) -> None:
         holding = self.attempt.needed() | self.attempt.reconfig.wanted_tasks()

@@ -12,7 +12,7 @@ from ebbtide.directory.sharing import Clash, find_clash, find_spoiled
 from ebbtide.job.api import when
 from ebbtide.job.spec import ORIGIN_TERM, Ending
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import Broken
+from ebbtide.protocol.control import HEARTBEAT_S, Broken
 from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.file_checks import FileChecks
@@ -23,6 +23,7 @@ from ebbtide.store.checkpoint import Draft
 from ebbtide.store.manifest import Manifest
 from ebbtide.store.trees import ELSEWHERE
 
+CLOSING_S = 300.0  # with no controller, a job that is storing its end renews its machines' leases for this long
 CAUSE_S = 2.0  # a rank that aborts also breaks its links, so a broken link waits this long for the better cause
 
 
@@ -33,6 +34,7 @@ class Failures:
         self.watchdog = Watchdog(now, attempt.spec.stall_s)
         self.file_checks, self.rescue = FileChecks(attempt.out), Rescue(attempt)
         self._attempt, self._reconfig = attempt, attempt.reconfig
+        self._finishing_ticks = 0
         self._broken_link: tuple[str, float] | None = None  # between two ranks: the cause, and when it was heard of
 
     def start_watching(self, now: float) -> None:
@@ -152,6 +154,7 @@ class Failures:
         if self._broken_link and now > self._broken_link[1] + CAUSE_S and not attempt.program.abort:
             attempt.broken = Broken(self._broken_link[0])
             return
+        self._finishing_ticks += attempt.phase == "finishing" and rounds.current is None
         self._excuse_waits(now)
         finding = self.watchdog.tick(now, rounds.current, attempt.meter.iteration_s, self._guaranteed_share(now))
         if isinstance(finding, Deadlock):
@@ -168,6 +171,9 @@ class Failures:
     def is_serving(self) -> bool:
         """Whether the job is making progress within its limits. If not, its machines need a controller to stay on."""
         attempt = self._attempt
+        if attempt.live and attempt.phase == "finishing" and attempt.rounds.current is None:
+            is_storing = not attempt.checkpointer.idle and self._finishing_ticks * HEARTBEAT_S < CLOSING_S
+            return is_storing and attempt.limit.renews_leases
         if not attempt.live or attempt.rounds.current is None:
             return False
         iteration_s, *_ = attempt.meter.model.waits_s

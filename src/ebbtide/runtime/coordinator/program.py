@@ -21,6 +21,7 @@ class ProgramRun:
     def __init__(self) -> None:
         self.abort: Ending | None = None  # why the program is cut short
         self.is_quiet = False  # no rank has got further since the last round began, so the present one does not end
+        self.active_until = 0  # the boundary after the last round in which a rank got further
         self.statuses: dict[int, int] = {}  # of the ranks that have ended
         self.has_outsider = False  # one of them never used MPI, so nothing of its own can still be on its way
 

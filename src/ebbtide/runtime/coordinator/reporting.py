@@ -106,6 +106,7 @@ class Reporter:
             failed=failed,
             loss=self._loss(attempt.loss) if failed and attempt.loss else None,
             ranks=self.rank_use.take(),
+            made_at=now,
             lacks_upload=attempt.lacks_upload,
             wants_copies=checkpointer.copies.is_wanted,
             copy=checkpointer.copies.offer,

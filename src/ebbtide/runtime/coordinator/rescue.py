@@ -1,8 +1,8 @@
 """Saves the newest fast copy of an attempt whose end will stop the job, since a stopped job keeps no copy.
 
-That is a failure, a crash during a suspension, or one after which the job may be given up. The workers that are left
-read the ranks from their keepers and store them, and the end is reported once that checkpoint is on offer. If anything
-goes wrong, the job only loses the copy.
+That is a failure, an exit status other than 0, a crash during a suspension, or one after which the job may be given up.
+The workers that are left read the ranks from their keepers and store them, and the end is reported once that checkpoint
+is on offer. If anything goes wrong, the job only loses the copy.
 """
 
 import math
@@ -42,6 +42,19 @@ class Rescue:
             self._begin(now, copy, sorted(helpers))
         return True
 
+    def delays_ending(self, now: float) -> bool:
+        """Call it while a program finishes. If it has failed, its ending is stored only after its copy."""
+        attempt, checkpointer = self._attempt, self._checkpointer
+        if not attempt.program.ending.status or checkpointer.result_ordered:
+            return False
+        if not self._number and checkpointer.idle and (copy := checkpointer.unsaved_copy):
+            self._ends_at = now + RESCUE_S
+            self._begin(now, copy, attempt.reconfig.layout.members)
+        elif now >= self._ends_at and not checkpointer.is_committing:
+            self._awaited.clear()
+            checkpointer.abandon_rescue()
+        return not checkpointer.idle
+
     def add(self, task: int, answer: peer.Rescued) -> None:
         if answer.number != self._number or task not in self._awaited:
             return
@@ -54,7 +67,7 @@ class Rescue:
     @property
     def _stops_job(self) -> bool:
         attempt, broken = self._attempt, self._attempt.broken
-        if attempt.phase != "running" or attempt.loss or attempt.lacks_upload:
+        if attempt.phase not in ("running", "finishing") or attempt.loss or attempt.lacks_upload:
             return False
         if broken is None:
             return True

@@ -74,6 +74,11 @@ class Watchdog:
     def longest_gaps_s(self) -> tuple[float, float]:
         return self._silence.longest_s, self._sleep.longest_s
 
+    @property
+    def all_wait(self) -> bool:
+        """Whether a probe has found every worker blocked, since a worker last finished a round."""
+        return self._before is not None
+
     def progressed(self) -> None:
         """A worker has finished a round."""
         if self._quiet_s:

@@ -20,7 +20,9 @@ from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import FetchRanks, StorePart
 from ebbtide.runtime.worker.copies import Given, give_to_keepers, read_kept
+from ebbtide.snapshot.head import decode
 from ebbtide.snapshot.image import Image
+from ebbtide.snapshot.known_files import is_here
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import ChunkReader, in_background
@@ -52,7 +54,7 @@ class PartWriter:
         try:
             for kept in order.kept:
                 part = StorePart(order.iteration, peer.SaveOrder(0, order.previous))
-                part.copies = [read_kept(self._keepers, order.keepers, kept)]
+                part.copies = [_with_local_files(read_kept(self._keepers, order.keepers, kept))]
                 extents += writer.store(checkpoints, part).extents
         except (DamagedError, ChangedFileError, FileNotFoundError):
             return peer.Rescued(order.number, None)
@@ -102,6 +104,15 @@ class PartWriter:
         share = _state_share(whole.values())
         unused = _unused_libraries(part.copies)
         return peer.Part(part.iteration, extents, pieces, cpu_s, unused, files_s, trees, digests, share)
+
+
+def _with_local_files(copy: RankCopy) -> RankCopy:
+    """A copy names its mapped files by descriptors of the worker that made it, which may have gone."""
+    if not (copy.saved and (image := copy.saved.image).files):
+        return copy
+    here = {file.sha256: os.fsdecode(file.path) for file in decode(image.head).stored if is_here(file)}
+    files = [structs.replace(file, path=here.get(file.sha256, file.path)) for file in image.files]
+    return replace(copy, saved=structs.replace(copy.saved, image=structs.replace(image, files=files)))
 
 
 def _unused_libraries(copies: Collection[RankCopy]) -> tuple[str, ...]:

@@ -475,7 +475,7 @@ class Worker:
         self._order(ranks.Capture(hold.number, movers, images=hold.images, states=not hold.movers))
 
     def _begin_part(self, iteration: int, save: peer.SaveOrder, keep: peer.KeepOrder | None = None) -> None:
-        self._part = StorePart(iteration, save, keep=keep)
+        self._part, self._given_up = StorePart(iteration, save, keep=keep), None
         if self._hold:
             self._hold, self._awaited_copies = None, 1
             self._part.pieces += self._unsaved.take(self._mine)  # the ranks may print again before `Copied`

@@ -162,7 +162,7 @@ def may_wait_for_room(job: Job, now: float) -> bool:
         return False
     unsaved_s = min(job.attempt_s(now), now - (job.room.saved_at or 0.0))
     loses_little = unsaved_s < job.context.tuning.suspend_s and job.attempt.phase != "finishing"
-    may_go_back = record.state == "running" and loses_little and job.search.is_current(now)
+    may_go_back = record.state == "running" and loses_little and not job.has_unsaved_copy and job.search.is_current(now)
     return record.state == "queued" or (may_go_back and job.checkpoint_bytes > 0)
 
 

@@ -79,6 +79,9 @@ def roll_back(job: Job, now: float) -> None:
     assert broken is not None
     if not job.search.may_end_attempt(now, record.term, job.work.resume_point):
         return
+    if record.failing:
+        fail(job, now, record.failing)
+        return
     is_saving_copy = record.state == "suspending" and stops.awaits_copy(job)
     # With no controller, a limit ends the job's machines.
     if not (broken.damaged or is_saving_copy) and (limit := job.limit_reached(now)):
@@ -119,8 +122,12 @@ def roll_back(job: Job, now: float) -> None:
     if broken.unrestored:
         _count_failed_restore(job, now, broken)
     if reason := backoff.reason_to_give_up(record, job.context.tuning.max_rollbacks):
-        fail(job, now, f"{reason}; the last: {cause}" + (f"\n{job.attempt.crash}" if job.attempt.crash else ""))
-        return
+        error = f"{reason}; the last: {cause}" + (f"\n{job.attempt.crash}" if job.attempt.crash else "")
+        if not job.has_unsaved_copy:
+            fail(job, now, error)
+            return
+        record.failing = error[:_ERROR_CHARS]
+        job.log.event(now, "saving", f"{reason}, but takes one more attempt to save its fast copy")
     _try_again(job, now, cause)
 
 
@@ -157,7 +164,10 @@ def found_again(job: Job, now: float, ref: CheckpointRef) -> None:
 
 
 def search_done(job: Job, now: float, search: Adopt, found: CheckpointRef | None, failed: Failed | None) -> None:
+    was_under_way = job.search.is_under_way
     job.search.answered(now, search, failed, is_stopping=job.record.state == "suspending")
+    if failed and was_under_way and not job.search.is_under_way:
+        job.log.event(now, "adopt", f"the store could not be searched for later work: {failed.error[:TEXT_CHARS]}")
     if found is not None and found.term == job.work.saving_attempt:
         job.log.event(now, "adopt", f"iteration {found.iteration} was saved while no controller was listening")
         job.outbox.note("adopted", job=job.id, term=found.term, iteration=found.iteration)

@@ -36,8 +36,8 @@ def stop(job: Job, now: float, cause: StopCause, save: bool = True) -> None:
 
 
 def awaits_copy(job: Job) -> bool:
-    """Whether a stop must first have the job's fast copy saved, by a new attempt if need be. A cancel has no time."""
-    return job.has_unsaved_copy and job.record.stop_cause != "cancel"
+    """Whether a stop must first have the job's fast copy saved, by a new attempt if need be."""
+    return job.has_unsaved_copy
 
 
 def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
@@ -157,7 +157,14 @@ def _check_stop(job: Job, now: float) -> None:
         is_storing=job.attempt.is_storing and not job.attempt.save_trouble,
         is_unsavable=bool(job.attempt.unsavable),
         has_saved=job.attempt.saved_while_stopping,
+        is_unheard=job.is_attempt_inherited and job.attempt.phase is None and job.attempt.broken is None,
     )
+    if progress.is_unsavable and job.stopping.is_for_shutdown and record.stop_by is None:
+        record.suspending_at = now  # its time for saving begins once it can be saved
+        if limit := job.limit_reached(now):
+            job.log.event(now, "limit", f"it has reached {limit}")
+            record.stop_cause, record.is_shutting_down = "limit", False
+            job.save()
     is_store_slow = search.found_store_down or search.is_slow(now)
     skips_search = not job.has_tasks or (record.stop_cause == "cancel" and is_store_slow)
     verdict = job.stopping.judge(now, progress)

@@ -66,12 +66,7 @@ async def hold(call: Call) -> None:
 
 
 async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
-    def tell_coordinator(now: float) -> None:
-        if call.core.active.get(job.id) is job:
-            job.readers.hold(now, iteration, job.work.restorable)
-            call.core.outbox.resend_directives([job.id])
-
-    await call.leader.apply(tell_coordinator)
+    await call.leader.apply(lambda now: call.core.hold_checkpoint(now, job, iteration))
 
 
 async def files(call: Call) -> web.Response:
