@@ -71,6 +71,7 @@ class Worker:
         self._is_program, self._readings, self._clock = is_program, readings, clock
         self._out: list[WorkerAction] = []
         self._unsaved = UnsavedOutput(order.term, order.task)
+        self.transcript = self._unsaved.transcript
         self._moves = Moves(self._out, clock, self._unsaved)
         self._coordinator = -1
         self._opener = -1  # the coordinator that asked for the newest placement, perhaps before its epoch began here

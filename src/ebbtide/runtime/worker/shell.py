@@ -58,6 +58,7 @@ class WorkerShell(Shell):
         self._coordinators: dict[int, str] = {}  # their addresses
         self._fetching: threading.Thread | None = None
         self._shown: Position | None = None
+        self._has_kept_last_output = False  # the attempt has failed, and its log ends with what was stored then
         self._loop.add_signal_handler(crashes.STACK_THEN_DIE, self._die_with_stack)
         self._watch()
 
@@ -70,6 +71,8 @@ class WorkerShell(Shell):
                     self._coordinators[sender] = address
                 case peer.PaceUpload(priority):
                     self._store_io.upload_rate.set_priority(priority)
+                case peer.KeepOutput(number) if number:
+                    self._has_kept_last_output = True
                 case peer.SaveStates():
                     self._spool.forget_waiting()
                 case peer.GiveUpSave(iteration):
@@ -122,8 +125,9 @@ class WorkerShell(Shell):
         match action:
             case OrderRanks(order):
                 self._ranks.order(order)
-            case Show(printout):
+            case Show(printout) if not self._has_kept_last_output:
                 self._context.show(printout)
+                self._spool.add_printed(core.transcript, core.iteration)
             case SendPayload():
                 self._bulk.send(action)
             case StorePart() as part:
