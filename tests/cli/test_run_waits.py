@@ -1,7 +1,11 @@
 """`ebbtide run` does not wait in silence."""
 
+import os
 import subprocess
 import sys
+from contextlib import ExitStack
+
+from tests.conftest import eventually, run_command
 
 
 def test_a_run_that_stays_queued_says_why(start_cluster, tmp_path):
@@ -13,3 +17,25 @@ def test_a_run_that_stays_queued_says_why(start_cluster, tmp_path):
             assert any("is queued: it needs 2 slots" in line for line in run.stderr)
         finally:
             run.kill()
+
+
+def test_commands_that_follow_jobs_end_when_down_suspends_those(start_cluster, tmp_path):
+    cluster = start_cluster(speed=30)
+
+    def start(command, *words):
+        words = [sys.executable, "-m", "ebbtide", command, "-C", cluster.directory, *words]
+        process = subprocess.Popen(words, cwd=tmp_path, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        started.callback(started.enter_context(process).kill)
+        return process
+
+    with ExitStack() as started, cluster.client() as client:
+        assert start("run", "-n", "1", "--name", "quick", "true").wait(60) == 0
+        run = start("run", "-n", "1", "sh", "-c", "seq 500 | xargs touch; echo ready; sleep 600")
+        assert any("submitted" in line for line in run.stderr)
+        eventually(lambda: any(line.text == "ready\n" for line in client.logs("sh")))
+        one, several = start("wait", "sh"), start("wait", "sh", "quick")
+        assert any("ready" in line for line in one.stderr)
+        assert "(quick) completed" in several.stderr.readline()
+        run_command("down", "-C", cluster.directory, cwd=tmp_path)
+        assert [process.wait(30) for process in (run, one, several)] == [os.EX_TEMPFAIL, 1, 1]
+    assert len(os.listdir(tmp_path)) == 500

@@ -14,7 +14,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.handle import Handle
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
-from ebbtide.protocol.api import UNSAVABLE_S, unanswered_launch
+from ebbtide.protocol.api import UNSAVABLE_S, Teardown, unanswered_launch
 
 LEADER_S = 12.0  # a standby takes over within 10
 TEARDOWN_S = 30.0
@@ -25,6 +25,7 @@ LISTING_LAG_S = 15.0  # a machine that has just been launched may be missing fro
 DOUBT_S = 75.0  # the machines of a launch that got no answer are looked for this long
 STRAY_S = 10.0
 FULL_STORE_S = 30.0  # for the operator to make room for the jobs' checkpoints
+FOLLOWERS_S = 60.0
 POLL_S = 0.1
 
 
@@ -67,6 +68,7 @@ def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Sh
                 known = None if own_cloud else last.machines_left
                 outcome.suspended = list(dict.fromkeys(outcome.suspended + last.suspended))
                 if not last.is_open:
+                    _await_followers(client, last, not erase, report)
                     break
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
@@ -146,6 +148,15 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
         report(f"{saving[0].id}{others}: {news}")
         time.sleep(POLL_S)
     return [job.id for job in saving]
+
+
+def _await_followers(client: Client, teardown: Teardown, save: bool, report: Callable[[str], None]) -> None:
+    """`run` and `wait` need the controller to learn that their jobs have stopped, and to fetch what those saved."""
+    deadline = time.monotonic() + FOLLOWERS_S
+    while teardown.followed and time.monotonic() < deadline:
+        report(f"waiting for the command that follows {teardown.followed[0]}")
+        time.sleep(5 * POLL_S)
+        teardown = client.teardown(0, save=save, close=True)
 
 
 def _unsaved(client: Client, waited: dict[str, tuple[int, str]]) -> dict[str, str]:

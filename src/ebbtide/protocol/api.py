@@ -612,6 +612,7 @@ class Teardown(Struct, frozen=True):
     suspended: list[str] = []  # the jobs that this request stopped
     saving: list[str] = []  # jobs that have yet to save; no machine is released before they have
     is_open: bool = False  # with `close`: some job has yet to stop, so the cluster still takes new work
+    followed: list[str] = []  # jobs that a teardown has suspended, and for which some client has just waited
 
 
 class Health(Struct, frozen=True):

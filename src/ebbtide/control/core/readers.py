@@ -1,5 +1,6 @@
 """Keeps the checkpoints that clients are reading, which a running job would otherwise replace and delete."""
 
+import math
 from collections.abc import Sequence
 
 from ebbtide.job.spec import CheckpointRef
@@ -13,6 +14,7 @@ class Readers:
 
     def __init__(self) -> None:
         self._until: dict[CheckpointRef, float] = {}
+        self.followed_until = -math.inf  # a client that waits for the job may be expected to ask again by then
 
     @property
     def held(self) -> list[CheckpointRef]:

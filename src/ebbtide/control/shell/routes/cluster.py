@@ -94,4 +94,6 @@ async def teardown(call: Call) -> api.Teardown:
         await call.leader.committed()
         await asyncio.sleep(0.05)
     saving = [job.id for job in call.core.active.values() if job.has_tasks]
-    return api.Teardown([], views.machines_left(call.core), suspended, saving, is_open)
+    awaited = (job for job in call.core.active.values() if job.readers.followed_until > call.now)
+    followed = [job.id for job in awaited if call.summary(job).stop_cause == "shutdown"]
+    return api.Teardown([], views.machines_left(call.core), suspended, saving, is_open, followed)

@@ -16,9 +16,13 @@ from ebbtide.protocol import api
 _CANCEL_MARGIN_S = 4.0
 T = TypeVar("T")
 
+_NEXT_POLL_S = 2.0
+
 
 async def status(call: Call) -> api.JobStatus:
     job = call.job
+    if call.wait_s:
+        job.readers.followed_until = max(job.readers.followed_until, call.now + call.wait_s + _NEXT_POLL_S)
     await call.leader.until(job.id, lambda: job.ended, call.wait_s)
     return call.status(job)
 
