@@ -393,7 +393,7 @@ class Resident:
                 self._emit(interface.Fenced(self.rank, number, values))
             case events.Aborted(status):
                 self._emit(interface.Aborted(status, f"rank {self.rank} called MPI_Abort with status {status}"))
-            case events.Unsupported(cause):
+            case events.Unsupported(cause) if self._mpi_status is None:  # or else a death has come first
                 self._emit(interface.Failed(cause))
             case events.Broken():
                 unreached = event.peer if event.fault is events.LinkFault.UNREACHABLE else None
