@@ -188,6 +188,24 @@ def roomy_arrays():
     assert all(array[:2] == b"b\0" for array in arrays)
 
 
+def remapped():
+    """Each arena has an old half, and gets a new one above or below it. The two are then moved by one call."""
+    libc.mremap.restype, libc.mremap.argtypes = ctypes.c_long, [ctypes.c_long] * 5
+    half, private, fixed, cases = 1 << 19, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, 0x10, []
+    for flags, size in (3, 2 * half), (3, half + PAGE), (5, 2 * half), (7, 2 * half), (1, 9 * half), (3, 3 * half):
+        for old in 0, half:
+            arena = libc.mmap(0, 4 * half, 0, private, -1, 0) + half
+            ctypes.memset(libc.mmap(arena + old, half, 3, private | fixed, -1, 0), 1, half)
+            cases.append((arena, half - old, flags, size))
+    gate()
+    for arena, new, flags, size in cases:
+        ctypes.memset(libc.mmap(arena + new, half, 3, private | fixed, -1, 0), 2, half)
+        before = ctypes.string_at(arena, min(size, 2 * half))
+        goal = libc.mremap(arena, 2 * half, size, flags, libc.mmap(0, size, 0, private, -1, 0))
+        assert goal > 0 and ctypes.string_at(goal, len(before)) == before, (new, flags, size)
+        assert (libc.msync(ctypes.c_long(arena + 2 * half - PAGE), PAGE, 1) == 0) == bool(flags & 4)
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]](*sys.argv[2:])
     print("right")

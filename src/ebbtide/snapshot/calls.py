@@ -10,6 +10,7 @@ from ebbtide.snapshot import (
     cpu_time,
     crossing,
     file_calls,
+    interrupted,
     map_origins,
     node_calls,
     own_kills,
@@ -48,6 +49,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 def filter_for(tree: Tree) -> bytes:
     stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS, own_kills.STOPS]
+    stops += interrupted.stops(tree.timed_sockets)
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -69,6 +71,8 @@ def filter_for(tree: Tree) -> bytes:
 
 def on_call(tree: Tree, task: Task) -> None:
     registers = task.registers()
+    if interrupted.on_call(tree, task, registers):
+        return
     try:
         if registers.number == _WRITE and not task.descriptor_name(registers.arguments[0]).startswith("/"):
             return  # to a pipe or socket, which is the commonest stop by far
@@ -97,7 +101,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if map_origins.on_call(tree, task, name, registers):
         return None
     if name in remapping.CALLS:
-        return remapping.on_call(task, arguments)
+        return remapping.on_call(task, registers)
     paths = named_paths(tree.view, task, name, arguments)
     if any(tree.is_hidden(path.host) for path in paths):
         registers.number, registers.result = -1, -errno.ENOENT

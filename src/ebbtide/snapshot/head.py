@@ -182,8 +182,10 @@ class Unfinished(Struct):
     ip: int
     sp: int
     deadline_ns: int | None = None  # of a wait, on the rank's monotonic clock
-    done: int = 0  # the bytes that a transfer has moved
+    done: int = 0  # the bytes or messages that a transfer has moved
     settled: bool = False  # the result now stands, though it is short
+    began_ns: int | None = None  # from when its socket's timeout counts
+    socket_options: dict[int, int] = {}  # as far as they have been asked for; a timeout is in nanoseconds
 
 
 class Thread(Struct, kw_only=True):

@@ -5,18 +5,22 @@ calls. But some waits fail with EINTR, a long transfer returns short, and the ti
 
 Such a call is noted as `Task.unfinished`, and given a result on which the kernel makes it again. The tracer then stops
 at its entry, and changes the arguments so that only the rest is done. Where a handler runs, nothing is hidden.
+
+The kernel does not say when a call began, so the filter stops long waits at their start. A socket's timeout is no
+argument, and begins again with the call. The tracer therefore interrupts such a call itself once its time is up.
 """
 
 import errno
-import os
 import socket
+import struct
 import time
 from contextlib import suppress
 
-from ebbtide.snapshot import clocks, procfs
+from ebbtide.snapshot import clocks, seccomp, table, transfers
 from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.ptrace import Task, as_int
-from ebbtide.snapshot.table import DEVICES
+from ebbtide.snapshot.seccomp import Test, When, has_any
+from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NAMES, CALL_NUMBERS, SYSCALL, Registers, call_code
 
 # Results that only a tracer sees. The kernel makes the call again, or fails it with EINTR if a handler runs.
@@ -35,19 +39,39 @@ _TIMESPECS = {
     "semtimedop": 3,
 }
 _MILLISECONDS = {"poll": 2, "epoll_wait": 3, "epoll_pwait": 3}
-# Each transfer, and the call that moves one stretch of it.
-_TRANSFERS = {
-    "read": "read",
-    "write": "write",
-    "writev": "write",
-    "sendto": "sendto",
-    "sendmsg": "sendto",
-    "recvfrom": "recvfrom",
-    "recvmsg": "recvfrom",
-    "getrandom": "getrandom",
+# In these the kernel writes back what is left, though that does not count a stop. Each has its unit in nanoseconds.
+_COUNTED_DOWN = {"select": (4, 1000), "pselect6": (4, 1), "ppoll": (2, 1)}
+# The calls that heed each timeout of the socket that is their first argument.
+_TIMED_BY = {
+    socket.SO_RCVTIMEO: (*transfers.READS, "recvmmsg", "accept", "accept4", "splice"),
+    socket.SO_SNDTIMEO: (*transfers.WRITES, "sendmmsg", "connect", "sendfile"),
 }
-_FLAGS = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2}
-_FINISHED_HERE = {*_TIMESPECS, *_MILLISECONDS, *_TRANSFERS, "readv", "accept", "accept4", "semop"}
+_SECOND_SOCKET = {"splice": (2, socket.SO_SNDTIMEO), "sendfile": (1, socket.SO_RCVTIMEO)}
+_FINISHED_HERE = {*_TIMESPECS, *_MILLISECONDS, *_COUNTED_DOWN, *transfers.CALLS}
+_FINISHED_HERE |= {"accept", "accept4", "connect", "semop", "fallocate"}
+_FROM_128_MS, _SIGN = 0x7FFFFF80, 1 << 31
+_MOST_TIMED_SOCKETS, _MOST_STOPPING_CALLS = 32, 400  # the kernel limits the length of a process's filters
+
+
+def stops(timed_sockets: list[int]) -> list[dict[str, When]]:
+    waits: dict[str, When] = {"setsockopt": [[Test(1, [socket.SOL_SOCKET]), Test(2, list(_TIMED_BY))]]}
+    waits |= {name: [[has_any(at, _FROM_128_MS), Test(at, [0], _SIGN)]] for name, at in _MILLISECONDS.items()}
+    for name in "rt_sigtimedwait", "epoll_pwait2":
+        waits[name] = [[has_any(_TIMESPECS[name], 0xFFFFFFFF)]]
+    on_these: When = [[Test(0, timed_sockets[:_MOST_TIMED_SOCKETS])]]
+    timed = (
+        name for names in _TIMED_BY.values() for name in names if table.treatment(name) is table.Treatment.HARMLESS
+    )
+    return [waits, dict.fromkeys(timed if timed_sockets else (), on_these)]
+
+
+def on_call(tree: Tree, task: Task, registers: Registers) -> bool:
+    """At every call that the filter stops. Returns whether it has been put off, so that the task will make it again."""
+    task.entered = (registers.number, *(arguments := registers.arguments)), tree.offsets.now_ns()
+    if registers.number != CALL_NUMBERS["setsockopt"] or len(task.process.stopping_calls) > _MOST_STOPPING_CALLS:
+        return False
+    names = _TIMED_BY.get(as_int(arguments[2]), ())
+    return not task.refusal and seccomp.stop_from_now_on(task, registers, names, arguments[0] & 0xFFFFFFFF)
 
 
 def on_stop(task: Task, offsets: clocks.Offsets, signal: int = 0) -> None:
@@ -69,24 +93,54 @@ def on_stop(task: Task, offsets: clocks.Offsets, signal: int = 0) -> None:
     task.set_registers(registers)
 
 
-def on_entry(task: Task, offsets: clocks.Offsets) -> None:
+def interrupt_overdue(tree: Tree) -> None:
+    for task in tree.tasks.values():
+        if task.is_overdue:
+            with suppress(ProcessLookupError):
+                task.interrupt()
+
+
+def on_entry(tree: Tree, task: Task) -> None:
     """At the entry of the first call after an interruption."""
     registers, note, task.unfinished = task.registers(), task.unfinished, None
     if not note or note.settled or (registers.ip, registers.sp) != (note.ip, note.sp):
         return
-    if note.done:
-        return _transfer_the_rest(task, registers, note)
+    name, arguments, offsets = CALL_NAMES[note.number], registers.arguments, tree.offsets
+    for descriptor, option in _options_heeded(task, name, arguments, note.done):
+        if option not in note.socket_options:
+            return _ask_option(task, registers, note, descriptor, option)
+    is_last_try, enough = _set_alarm(tree, task, note), note.socket_options.get(socket.SO_RCVLOWAT)
 
-    def keep_if_interrupted(after: Registers) -> None:
-        if after.result in _INTERRUPTED:
-            task.unfinished = note
+    def go_on_or_settle(after: Registers) -> None:
+        task.clear_alarm()
+        if note.done and after.result > 0:
+            note.done += gain(after.result)
+            if name not in transfers.READS:  # their timeouts begin again with each part
+                note.began_ns = offsets.now_ns()
+            goes_on = note.done != enough and transfers.may_be_cut_short(task, name, arguments, note.done)
+        elif note.done or after.result in _INTERRUPTED:
+            goes_on = after.result in _INTERRUPTED and not is_last_try
+        else:
+            return
+        if note.done:
+            after.number, after.result = note.number, _AGAIN if goes_on else note.done
+        elif not goes_on:
+            is_connecting = name == "connect" and not transfers.protocol(task, arguments[0]).startswith(b"UNIX")
+            after.result = -(errno.EINPROGRESS if is_connecting else errno.EAGAIN)
+        note.settled, task.unfinished = not goes_on, note
+        if goes_on:
             task.interrupt()
 
-    task.at_return.append(keep_if_interrupted)
+    task.at_return.append(go_on_or_settle)
+    if note.done:
+        gain = transfers.aim_at_the_rest(task, name, registers, note.done, enough)
     if note.deadline_ns is not None and registers.number != _RESTART:
-        name, left_ns = CALL_NAMES[note.number], max(0, note.deadline_ns - offsets.now_ns())
+        left_ns = max(0, note.deadline_ns - offsets.now_ns())
         if name in _MILLISECONDS:
             task.change_arguments(registers, {_MILLISECONDS[name]: -(-left_ns // 10**6)})
+        elif name in _COUNTED_DOWN:
+            index, unit_ns = _COUNTED_DOWN[name]
+            task.write(arguments[index], struct.pack("2q", *divmod(-(-left_ns // unit_ns), 10**9 // unit_ns)))
         else:
             task.write_anywhere(registers.below_stack(16), clocks.timespec(left_ns))
             task.change_arguments(registers, {_TIMESPECS[name]: registers.below_stack(16)})
@@ -108,18 +162,65 @@ def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> 
         name = _restarted_call(task, registers)
     if name not in _FINISHED_HERE:
         return None
-    note = Unfinished(CALL_NUMBERS[name], registers.ip, registers.sp)
+    call, entered_ns = task.entered
+    began_ns = entered_ns if call == (CALL_NUMBERS[name], *registers.arguments) else offsets.now_ns()
+    note = Unfinished(CALL_NUMBERS[name], registers.ip, registers.sp, began_ns=began_ns)
+    if name in _COUNTED_DOWN and result == _AGAIN and (address := registers.arguments[_COUNTED_DOWN[name][0]]):
+        seconds, part = task.read_words(address, 2)
+        note.deadline_ns = min(offsets.now_ns() + seconds * 10**9 + part * _COUNTED_DOWN[name][1], 1 << 62)
+        return note if seconds or part else None
     if result in (-errno.EINTR, _AGAIN_FOR_THE_REST):
         if (timeout_ns := _timeout_ns(task, name, registers)) is not None:
-            note.deadline_ns = min(offsets.now_ns() + timeout_ns, 1 << 62)
+            is_the_rest = name.endswith("nanosleep")  # the kernel may have written what is left
+            note.deadline_ns = min((offsets.now_ns() if is_the_rest else began_ns) + timeout_ns, 1 << 62)
         return note
     # Once the kernel has wound a call back to make it again, the result's register holds its number.
-    if name in _TRANSFERS and result > 0 and task.read(registers.ip - len(SYSCALL), len(SYSCALL)) == SYSCALL:
-        total = sum(size for _, size in _stretches(task, name, registers))
-        if result < total and _waits_for_all(task, name, registers.arguments):
-            note.done = result
-            return note
+    has_moved = (
+        name in transfers.CALLS and result > 0 and task.read(registers.ip - len(SYSCALL), len(SYSCALL)) == SYSCALL
+    )
+    if has_moved and transfers.may_be_cut_short(task, name, registers.arguments, result):
+        note.done, note.began_ns = result, began_ns if name in transfers.READS else offsets.now_ns()
+        return note
     return None
+
+
+def _options_heeded(task: Task, name: str, arguments: tuple[int, ...], done: int) -> list[tuple[int, int]]:
+    """Each socket of the call, with an option of it that says how long the call waits."""
+    places = [(0, option) for option, names in _TIMED_BY.items() if name in names]
+    if name in _SECOND_SOCKET:
+        places.append(_SECOND_SOCKET[name])
+    if done and transfers.ends_at_low_water(task, name, arguments):
+        places.insert(0, (0, socket.SO_RCVLOWAT))
+    return [(arguments[index], option) for index, option in places if transfers.protocol(task, arguments[index])]
+
+
+def _ask_option(task: Task, registers: Registers, note: Unfinished, descriptor: int, option: int) -> None:
+    """Turns the call into a `getsockopt`, after which the task makes its own again."""
+    at = registers.below_stack(24)
+
+    def take_answer(after: Registers) -> None:
+        whole, micro = task.read_words(at, 2)
+        note.socket_options[option] = (
+            whole if option == socket.SO_RCVLOWAT else min(whole * 10**9 + micro * 1000, 1 << 62)
+        )
+        note.settled = option == socket.SO_RCVLOWAT and note.done >= whole
+        after.number, after.result, task.unfinished = note.number, note.done if note.settled else _AGAIN, note
+        task.interrupt()
+
+    task.write_anywhere(at, struct.pack("16xq", 16))
+    task.at_return.append(take_answer)
+    registers.number = CALL_NUMBERS["getsockopt"]
+    task.change_arguments(registers, dict(enumerate([descriptor, socket.SOL_SOCKET, option, at, at + 16])))
+
+
+def _set_alarm(tree: Tree, task: Task, note: Unfinished) -> bool:
+    """Returns whether a socket's timeout has passed already. The call then does only what takes no waiting."""
+    if not (timeout_ns := max(note.socket_options.get(option, 0) for option in _TIMED_BY)):
+        return False
+    note.began_ns = note.began_ns or tree.offsets.now_ns()
+    left_ns = note.began_ns + timeout_ns - tree.offsets.now_ns()
+    task.set_alarm(left_ns / 1e9, tree.wake)
+    return left_ns <= 0
 
 
 def _restarted_call(task: Task, registers: Registers) -> str:
@@ -164,56 +265,3 @@ def _timeout_ns(task: Task, name: str, registers: Registers) -> int | None:
         address = arguments[_TIMESPECS[name] + 1] or address
     seconds, nanoseconds = task.read_words(address, 2)
     return seconds * 10**9 + nanoseconds
-
-
-def _stretches(task: Task, name: str, registers: Registers) -> list[tuple[int, int]]:
-    first, second, third, *_ = registers.arguments
-    if name == "writev":
-        return task.read_spans(second, third)
-    if name in ("sendmsg", "recvmsg"):
-        return task.read_spans(*task.read_words(second + 16, 2))
-    return [(first, second) if name == "getrandom" else (second, third)]
-
-
-def _waits_for_all(task: Task, name: str, arguments: tuple[int, ...]) -> bool:
-    """Whether the call, left alone, would have moved all its bytes or met an end."""
-    if name == "getrandom":
-        return True
-    descriptor, flags = as_int(arguments[0]), arguments[_FLAGS[name]] if name in _FLAGS else 0
-    try:
-        link = os.readlink(f"/proc/{task.tid}/fd/{descriptor}")
-        if name == "read":
-            return link in DEVICES
-        if flags & socket.MSG_DONTWAIT or procfs.position_and_flags(task.tid, descriptor)[1] & os.O_NONBLOCK:
-            return False
-        if name.startswith("recv"):
-            protocol = os.getxattr(f"/proc/{task.tid}/fd/{descriptor}", "system.sockprotoname")
-            is_stream = protocol.startswith((b"TCP", b"UNIX-STREAM"))
-            return is_stream and flags & (socket.MSG_WAITALL | socket.MSG_PEEK) == socket.MSG_WAITALL
-    except FileNotFoundError:  # another thread has closed it
-        return False
-    return link.startswith(("pipe:", "socket:"))
-
-
-def _transfer_the_rest(task: Task, registers: Registers, note: Unfinished) -> None:
-    name, arguments = CALL_NAMES[note.number], registers.arguments
-    stretches, skipped = _stretches(task, name, registers), note.done
-    total = sum(size for _, size in stretches)
-    while skipped >= stretches[0][1]:
-        skipped -= stretches.pop(0)[1]
-    address, size = stretches[0][0] + skipped, stretches[0][1] - skipped
-
-    def add_up(after: Registers) -> None:
-        goes_on = after.result > 0 or after.result in _INTERRUPTED
-        note.done += max(after.result, 0)
-        note.settled = note.done == total or not goes_on
-        after.number, after.result, task.unfinished = note.number, note.done if note.settled else _AGAIN, note
-        if not note.settled:
-            task.interrupt()
-
-    task.at_return.append(add_up)
-    registers.number = CALL_NUMBERS[_TRANSFERS[name]]
-    changes = {0: address, 1: size} if name == "getrandom" else {1: address, 2: size}
-    if name in _FLAGS:
-        changes |= {3: arguments[_FLAGS[name]], 4: 0, 5: 0}
-    task.change_arguments(registers, changes)

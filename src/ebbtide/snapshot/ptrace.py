@@ -10,6 +10,7 @@ import os
 import resource
 import signal
 import struct
+import threading
 import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
@@ -179,6 +180,8 @@ class Task:
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
         self.unfinished: Unfinished | None = None
+        self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when
+        self._alarm: tuple[threading.Timer, float] | None = None
         self.earlier_cpu_ns = 0  # what it used before it was restored
         self.script_names: tuple[bytes, bytes] | None = None  # of its last `exec`: as rewritten, and as given
         self.scratch = 0  # the address of its room for rewritten arguments, once it has any
@@ -221,6 +224,21 @@ class Task:
     def interrupt(self) -> None:
         """Asks for a stop at the place where signals are delivered. Any other stop cancels the request."""
         self._ptrace(_INTERRUPT)
+
+    def set_alarm(self, seconds: float, wake_tracer: Callable[[], None]) -> None:
+        """After this time it `is_overdue`, and the tracer is to interrupt its present call."""
+        timer = threading.Timer(min(seconds, threading.TIMEOUT_MAX / 2), wake_tracer)
+        self._alarm, timer.daemon = (timer, time.monotonic() + seconds), True
+        timer.start()
+
+    def clear_alarm(self) -> None:
+        if self._alarm:
+            self._alarm[0].cancel()
+        self._alarm = None
+
+    @property
+    def is_overdue(self) -> bool:
+        return bool(self._alarm and time.monotonic() >= self._alarm[1])
 
     def is_stopped(self) -> bool:
         """False also for a stopped task that has been killed. Its memory goes only after that shows here."""

@@ -24,6 +24,7 @@ from ebbtide.snapshot import (
     printing,
     procfs,
     restorable,
+    sockets,
     stub,
     x86_64,
 )
@@ -124,6 +125,7 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.prints_freely = all(_prints_to_its_worker(head, process) for process in head.processes)
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.has_own_ids, tree.id_share = tree.plain, range(*head.id_share)
+    tree.timed_sockets = sockets.with_timeouts(head)
     tree.tick_offset = head.ticks - syscall("times")
     if tree.plain and any(isinstance(file.state, SignalFd) for file in head.open_files):
         tree.restored_stops += plain_ids.WITH_A_SIGNALFD

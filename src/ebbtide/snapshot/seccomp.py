@@ -74,20 +74,22 @@ def holds(when: When, arguments: Sequence[int]) -> bool:
     )
 
 
-def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> bool:
-    """Gives the task's process a second filter, with which these calls always stop. False if it has that already.
+def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str], descriptor: int | None = None) -> bool:
+    """Gives the task's process a second filter, with which these calls stop. False if it has that already.
 
     The call that the task is entering is turned into the one that adds the filter. The task then makes its own again.
+    With a `descriptor`, only the calls that have it as their first argument stop.
     """
-    if task.process.stopping_calls.issuperset(names):
+    keys = {name if descriptor is None else f"{name}({descriptor})" for name in names}
+    if task.process.stopping_calls >= keys:
         return False
-    number, code = registers.number, _stopping(names)
+    number, code = registers.number, _stopping(names, ALWAYS if descriptor is None else [[Test(0, [descriptor])]])
     at = registers.below_stack(16 + len(code))
 
     def call_again(after: Registers) -> None:
         if after.result:
             raise CannotGoOn(f"a seccomp filter of the rank's own keeps its calls of {names[0]} from being seen")
-        task.process.stopping_calls |= set(names)
+        task.process.stopping_calls |= keys
         after.wind_back(number)
 
     task.write_anywhere(at, struct.pack("HQ", len(code) // 8, at + 16) + code)
@@ -107,8 +109,8 @@ def stop_once_thawed(task: Task, names: Sequence[str]) -> None:
         task.process.stopping_calls |= set(names)
 
 
-def _stopping(names: Sequence[str]) -> bytes:
-    tests = [instruction for name in names for instruction in _for_call(name, ALWAYS)]
+def _stopping(names: Sequence[str], when: When = ALWAYS) -> bytes:
+    tests = [instruction for name in names for instruction in _for_call(name, when)]
     return _assemble([(_LOAD, 0, 0, _NUMBER_AT), *tests, _return(_ALLOW)])
 
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable
 
 from ebbtide.snapshot import home, stub
 from ebbtide.snapshot.errors import Unfit, Unsavable
-from ebbtide.snapshot.head import HomeEntry, Listener, SocketEnd
+from ebbtide.snapshot.head import Head, HomeEntry, Listener, SocketEnd
 from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.view import AT_CWD, View
@@ -100,6 +100,15 @@ def restore(ends: Iterable[SocketEnd], made: dict[int, socket.socket]) -> None:
         set_options(made[end.id], end.options)
         if end.shut:
             made[end.id].shutdown(end.shut - 1)
+
+
+def with_timeouts(head: Head) -> list[int]:
+    """The numbers under which processes hold such sockets."""
+    held = (
+        (each.number, head.open_files[each.file].state) for process in head.processes for each in process.descriptors
+    )
+    options = ((number, state.options) for number, state in held if isinstance(state, SocketEnd | Listener))
+    return sorted({number for number, values in options if any(any(values.get(which, b"")) for which in _TIMEOUTS)})
 
 
 def set_options(made: socket.socket, options: dict[int, bytes]) -> None:

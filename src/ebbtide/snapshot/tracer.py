@@ -174,6 +174,7 @@ class Tracer:
                 self._on_end(tid, status)
             elif tid == tree.init.tid:
                 tree.init.resume()
+                interrupted.interrupt_overdue(tree)
             else:
                 self._on_stop(tree.tasks.get(tid) or self._adopt(tid), status >> 16, status >> 8 & 255)
         except ProcessLookupError:
@@ -185,6 +186,8 @@ class Tracer:
     def _on_end(self, tid: int, status: int) -> None:
         tree, code = self.tree, os.waitstatus_to_exitcode(status)
         tree.end_watch(tid)
+        if tid in tree.tasks:
+            tree.tasks[tid].clear_alarm()
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
             task.process.on_end()
             for thread in tree.threads(tid):
@@ -227,7 +230,7 @@ class Tracer:
                 task.at_return.pop()(registers)
             task.set_registers(registers)
         elif number == AT_SYSCALL:
-            interrupted.on_entry(task, tree.offsets)
+            interrupted.on_entry(tree, task)
         elif event in BIRTHS:
             self._on_birth(task)
         elif event == Event.EXEC:
@@ -243,7 +246,7 @@ class Tracer:
                 self._on_bus_error(task)
             if tree.translates_ids:
                 task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
-        if self._freezing and not task.vforked:
+        if (self._freezing and not task.vforked) or task.is_overdue:
             task.interrupt()
         task.resume(deliver)
 

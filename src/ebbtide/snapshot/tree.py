@@ -91,6 +91,7 @@ class Tree:
         self.restored = False
         self.offsets = Offsets()
         self.restored_stops: list[str] = []  # calls that must stop because of what its image held
+        self.timed_sockets: list[int] = []  # the numbers of those in its image that have a timeout
         self.tick_offset = 0  # for the result of `times`
         self.inner_ids: dict[int, int] = {}  # by the host's id, also of some that have ended; see `plain_ids`
         self.old_inodes: dict[Inode, Inode] = {}
