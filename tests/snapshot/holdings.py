@@ -206,6 +206,47 @@ def remapped():
         assert (libc.msync(ctypes.c_long(arena + 2 * half - PAGE), PAGE, 1) == 0) == bool(flags & 4)
 
 
+def identity(path):
+    return (status := os.lstat(path)).st_dev, status.st_ino
+
+
+def looked_at():
+    """Files that are closed keep their identities, new files get others, and listings agree with both."""
+    tops, known = [Path("."), Path(os.environ["TMPDIR"])], {}
+    for word, suffix in ("holding", "-first"), ("ready", ""):
+        for top in tops:
+            (top / "draft").mkdir()
+            for number in range(1200):
+                (top / "draft" / str(number)).touch()
+            known |= {top / word / path.name: identity(path) for path in (top / "draft").iterdir()}
+            known[top / word] = identity(top / "draft")
+            os.rename(top / "draft", top / word)
+        order = [os.listdir(top / word) for top in tops]
+        gate(word, suffix)
+        assert [os.listdir(top / word) for top in tops] == order and len(order[0]) == 1200
+        assert {path: identity(path) for path in known} == known and len(set(known.values())) == len(known)
+    for top in tops:
+        assert all(entry.inode() == known[Path(entry)][1] for entry in os.scandir(top / "holding"))
+        assert identity(top / "holding")[0] == identity(top / "ready")[0]
+        for entry in os.scandir(top / "ready"):
+            os.unlink(entry)
+        os.rmdir(top / "ready")
+
+
+def libraries(place, library):
+    """Each copy of the library counts its own calls, so a copy that is taken for another or loaded twice shows."""
+    top, loaded = Path(os.environ.get(place, ".")).absolute(), []
+    for word, suffix in ("holding", "-first"), ("ready", ""), ("", ""):
+        for number in range(20):
+            assert ctypes.CDLL(shutil.copy(library, top / f"{word}{number}.so")).count() == 1
+            if number % 2:
+                os.unlink(top / f"{word}{number}.so")
+            else:
+                loaded.append(f"{top}/./{word}{number}.so")
+        gate(word, suffix)
+    assert {ctypes.CDLL(second_name).count() for second_name in loaded} == {2}
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]](*sys.argv[2:])
     print("right")

@@ -11,6 +11,7 @@ from ebbtide.snapshot import (
     crossing,
     file_calls,
     interrupted,
+    listings,
     map_origins,
     node_calls,
     own_kills,
@@ -60,8 +61,7 @@ def filter_for(tree: Tree) -> bytes:
         stops += [cpu_time.STOPS, dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS)]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
-    if tree.old_inodes or tree.setup.borrowed:
-        stops.append(dict.fromkeys(_STATS, ALWAYS))
+    stops.append(dict.fromkeys([*_STATS, "getdents64"], ALWAYS))
     if tree.plain:
         stops.append(plain.FROM_THE_START)
     if tree.translates_ids:
@@ -118,9 +118,15 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         _bind_at_home(tree, paths[0])
     for event in file_calls.events(tree, task, name, arguments, paths):
         tree.tell(event, task)
+    if name == "getdents64" and listings.answer(tree, task, registers):
+        return None
+    if len(paths) == 2:
+        tree.identities.note_new_name(paths[0].host, paths[1].host)
+    elif name in _STATS:
+        tree.identities.note(paths[0].host if paths else tree.view.resolve(task, as_int(arguments[0]), "", False)[0])
     if name == "linkat" and tree.restored and paths[0].host.startswith("/proc/"):
         task.at_return.append(lambda after: _name_restored_file(tree, paths[0].host, paths[1].host, after))
-    elif name in _STATS and (tree.old_inodes or tree.setup.borrowed):
+    elif name in _STATS and (tree.identities.differ or tree.setup.borrowed):
         task.if_it_succeeds(lambda _: _correct_status(tree, task, name, arguments[_STATS[name]]))
     elif seccomp.holds(cpu_time.STOPS.get(name, ()), arguments):
         cpu_time.on_call(tree, task, name, arguments)
@@ -184,12 +190,12 @@ def _correct_status(tree: Tree, task: Task, name: str, address: int) -> None:
     if name == "statx":
         device = os.makedev(*struct.unpack("2I", task.read(address + _STATX_DEVICE_AT, 8)))
         inode = device, struct.unpack("Q", task.read(address + _STATX_INODE_AT, 8))[0]
-        device, number = tree.old_inode(inode)
+        device, number = tree.identities.known(inode)
         task.write(address + _STATX_DEVICE_AT, struct.pack("2I", os.major(device), os.minor(device)))
         task.write(address + _STATX_INODE_AT, struct.pack("Q", number))
     else:
         inode = struct.unpack("2Q", task.read(address, 16))
-        if (old := tree.old_inode(inode)) != inode:
+        if (old := tree.identities.known(inode)) != inode:
             task.write(address, struct.pack("2Q", *old))
     if inode in tree.setup.borrowed:
         task.write(address + _LINKS_AT, struct.pack("I", 1))

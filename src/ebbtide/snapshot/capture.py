@@ -148,6 +148,7 @@ class Capture:
             self._memory(pid, process)
         self._sources.forget_other_removals()
         tell_held(tree, head)
+        tree.identities.save(head)
         tree.may_have_rare_flags = head.has_rare_flags
         try:
             restorable.check(tree, head)

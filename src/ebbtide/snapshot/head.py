@@ -65,7 +65,7 @@ class NamelessFile(Struct):
     folder: bytes = b""  # in which it was, if it is open and was on a disk
     may_get_name: bool = False  # by `linkat`, as one that was made with O_TMPFILE may
     parts: dict[int, Span] = {}  # by their offsets in the file
-    inode: tuple[int, int] | None = None  # as the rank knows it, if the file is open
+    inode: tuple[int, int] | None = None  # as the rank knows it
     attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
 
 
@@ -273,10 +273,13 @@ class Head(Struct, kw_only=True):
     nameless: list[NamelessFile] = []
     stored: list[KnownFile] = []  # a copy stands in where the host's differs
     inputs: list[KnownFile] = []  # a host on which one differs is unfit
-    inodes: dict[bytes, tuple[int, int]] = {}  # by which the rank knows its open files
+    inodes: dict[bytes, tuple[int, int]] = {}  # by which the rank knows the named files that it has open or mapped
     hard_links: list[bytes] = []  # see `Tree.linked`
     aliases: dict[bytes, bytes]  # see `View.aliases`
     sample: bytes = b""  # in a move, the name of the sample that has the pages for which the first process has no slot
+    stored_inodes: list[tuple[int, int]] = []  # for each of `stored`; see `identities`
+    seen_inodes: dict[bytes, tuple[int, int]] = {}  # of the files that it has asked about
+    retired_inodes: list[tuple[int, int]] = []  # which no file may get
 
     @property
     def main_process(self) -> Process:

@@ -60,6 +60,9 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
     home.restore(tree.view.home, head.home, contents)
     _find_named_files(tree, head)
     restorable.check(tree, head)
+    tree.identities.restore(head)
+    for index, old in enumerate(head.stored_inodes):
+        tree.identities.keep(procfs.inode(os.stat(stand_ins.get(Stored(index), head.stored[index].path))), old)
     ours, theirs = socket.socketpair()
     with ours, theirs:
         moulded = mould.fork(tree.stops, theirs) if mould else None
@@ -146,9 +149,6 @@ def _find_named_files(tree: Tree, head: Head) -> None:
             tree.tell(Open(path, flags, restored=True))
     for link in (tree.view.outside(os.fsdecode(name)) for name in head.hard_links):
         tree.note_link(link, link)
-    for name, old in head.inodes.items():
-        if (now := procfs.inode(os.stat(tree.view.outside(os.fsdecode(name))))) != old:
-            tree.old_inodes[now] = old
 
 
 def _spawn(tree: Tree, parent: Task, inner_id: int, flags: int = 0) -> Task:

@@ -201,7 +201,7 @@ class OpenFiles:
         file.truncate(nameless.size)
         file.flush()
         if nameless.inode:
-            self._tree.old_inodes[procfs.inode(os.fstat(file.fileno()))] = nameless.inode
+            self._tree.identities.keep(procfs.inode(os.fstat(file.fileno())), nameless.inode)
         if nameless.attributes:  # last of all, since the mode may forbid opening the file again
             mode, modified_ns = nameless.attributes
             self._stack.callback(os.fchmod, file.fileno(), mode)

@@ -61,14 +61,13 @@ class Sources:
                 return self._store(path)
         elif path:
             named = self._named(path, writes)
-            self._head.inodes[named.path] = self._tree.old_inode(inode)
+            self._head.inodes[named.path] = self._tree.identities.known(inode)
             return named
         if stat.S_ISDIR(status.st_mode):
             raise Unsavable(name, Refusal.DELETED_FOLDER)
         source = self._without_name(name, inode, writes, is_open=True)
-        if not (file := self._head.nameless[source.index]).inode:
+        if not (file := self._head.nameless[source.index]).attributes:
             file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
-            file.inode = self._tree.old_inode(inode)
             had_name = inode in (one.inode for one in self._tree.removals.values())
             file.may_get_name = bool(_NEVER_NAMED.search(name)) and not had_name
             if not name.startswith("/memfd:"):
@@ -99,7 +98,7 @@ class Sources:
         if not shared and (not area.inode[1] or area.name == "/dev/zero"):
             return None
         nameless = self._without_name(area.name, area.inode, shared and "mw" in area.flags)
-        if not (file := self._head.nameless[nameless.index]).inode:  # an open file is saved whole
+        if not (file := self._head.nameless[nameless.index]).attributes:  # an open file is saved whole
             self._save_through_mapping(pid, area, file)
         return nameless
 
@@ -145,7 +144,11 @@ class Sources:
         shared = area.permissions[3] == "s"
         key = area.name, area.inode, shared, shared and "mw" in area.flags
         if key not in self._mapped:
-            self._mapped[key] = self._classify_mapped(*key)
+            self._mapped[key] = source = self._classify_mapped(*key)
+            if isinstance(source, Named):
+                self._head.inodes[source.path] = self._tree.identities.of(
+                    self._tree.view.outside(os.fsdecode(source.path))
+                )
         return self._mapped[key]
 
     def _classify_mapped(self, name: str, inode: Inode, shared: bool, writes: bool) -> Named | Stored | None:
@@ -175,6 +178,7 @@ class Sources:
             self.files.append(file := known_files.keep(path, version))
             self._stored[path] = Stored(len(self._head.stored))
             self._head.stored.append(KnownFile(self._tree.stand_ins.get(path, os.fsencode(name)), version, file.sha256))
+            self._head.stored_inodes.append(self._tree.identities.of(path))
         return self._stored[path]
 
     def _find_other_name(self, name: str, inode: Inode, is_the_jobs: bool) -> None:
@@ -232,7 +236,10 @@ class Sources:
                 if removal and writes:  # nobody can open it now, and the rank cannot open a namesake to write it unseen
                     removal.is_own = True
             self._nameless[inode] = Nameless(len(self._head.nameless))
-            self._head.nameless.append(NamelessFile())
+            # Some file systems show another device in a map than `stat` gives.
+            self._head.nameless.append(
+                NamelessFile(inode=self._tree.identities.known(removal.inode if removal else inode))
+            )
         return self._nameless[inode]
 
 

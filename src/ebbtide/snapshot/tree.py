@@ -18,6 +18,7 @@ from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
 from ebbtide.snapshot.file_events import FileEvent, OnNode, Rename
 from ebbtide.snapshot.id_shares import draw_share
+from ebbtide.snapshot.identities import Identities
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.own_kills import OwnKills
 from ebbtide.snapshot.procfs import Inode
@@ -94,7 +95,8 @@ class Tree:
         self.timed_sockets: list[int] = []  # the numbers of those in its image that have a timeout
         self.tick_offset = 0  # for the result of `times`
         self.inner_ids: dict[int, int] = {}  # by the host's id, also of some that have ended; see `plain_ids`
-        self.old_inodes: dict[Inode, Inode] = {}
+        self.identities = Identities(self.view)
+        self.listings: dict[Inode, list[tuple[int, bytes]]] = {}  # see `listings`
         self.stand_ins: dict[str, bytes] = {}  # the first path of each file that is mapped from a stored copy
 
         self.error: Exception | None = None  # why the tracer killed the rank
@@ -148,10 +150,6 @@ class Tree:
         self.inner_ids.pop(tid, None)
         self.last_id = self.inner_ids[tid] = next(free for free in in_turn if free not in taken)
         return self.last_id
-
-    def old_inode(self, now: Inode) -> Inode:
-        """The inode by which the rank knows a file. Another file that has got an old number must not pass for it."""
-        return self.old_inodes.get(now) or ((now[0], now[1] | 1 << 62) if now in self.old_inodes.values() else now)
 
     def goes_with_the_machine(self, path: str) -> bool:
         """Whether no other machine will have this path of the host's."""

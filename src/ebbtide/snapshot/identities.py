@@ -1,0 +1,88 @@
+"""A file keeps its device and inode number when its rank moves, and no other file gets them.
+
+The loader knows a library by these, SQLite its database, and `rmtree` the folder that it has just looked at. So an
+image has those of every file that the rank holds, maps or has asked about, and the tracer corrects what `stat` says.
+"""
+
+import itertools
+import os
+from contextlib import suppress
+
+from ebbtide.snapshot import procfs
+from ebbtide.snapshot.head import Head
+from ebbtide.snapshot.procfs import Inode
+from ebbtide.snapshot.setup import is_within
+from ebbtide.snapshot.view import View
+
+_KEPT_ELSEWHERE = 64  # names; a restore does not make those files anew, but a host has its own number for their device
+_NUMBER_BITS = 48  # a file that has got a number that is taken is shown with other bits above these
+
+
+class Identities:
+    def __init__(self, view: View) -> None:
+        self.differ = False  # from the kernel's
+        self._view = view
+        self._known: dict[Inode, Inode] = {}  # by the kernel's
+        self._taken: set[Inode] = set()
+        self._retired: set[Inode] = set()  # of mapped files that now share one stored copy with another
+        self._devices: dict[int, int] = {}  # a permutation, so that a new file lies on the device of its old folder
+        self._seen: set[str] = set()
+        self._seen_elsewhere: dict[str, None] = {}  # the latest last
+
+    def known(self, now: Inode) -> Inode:
+        """The identity by which the rank knows a file."""
+        if now in self._known:
+            return self._known[now]
+        device, number = self._devices.get(now[0], now[0]), now[1]
+        shown = ((device, number ^ bits << _NUMBER_BITS) for bits in itertools.chain([0], itertools.count(1 << 14)))
+        return next(each for each in shown if each not in self._taken)
+
+    def of(self, path: str) -> Inode:
+        return self.known(procfs.inode(os.lstat(path)))
+
+    def note(self, path: str) -> None:
+        """The rank asks about this path of the host's."""
+        if self._view.mount_of(path):
+            self._seen.add(path)
+        elif self._view.is_watched(path):
+            self._seen_elsewhere[path] = self._seen_elsewhere.pop(path, None)
+            if len(self._seen_elsewhere) > _KEPT_ELSEWHERE:
+                del self._seen_elsewhere[next(iter(self._seen_elsewhere))]
+
+    def note_new_name(self, old: str, new: str) -> None:
+        """Before a rename or a link."""
+        moved = [path for path in self._seen if is_within(path, old)] if os.path.isdir(old) else self._seen & {old}
+        for path in moved:
+            self.note(new + path[len(old) :])
+
+    def save(self, head: Head) -> None:
+        head.retired_inodes = sorted(self._retired)
+        for path in [*sorted(self._seen), *self._seen_elsewhere]:
+            try:
+                head.seen_inodes[os.fsencode(self._view.inside(path))] = self.of(path)
+            except OSError:
+                self._seen.discard(path)
+
+    def restore(self, head: Head) -> None:
+        """For the files that are found by name. The others are passed to `keep`."""
+        self._retired, self._taken = set(head.retired_inodes), set(head.retired_inodes)
+        self.differ = bool(self._retired) or any(file.inode for file in head.nameless)
+        for name, old in [*head.inodes.items(), *head.seen_inodes.items()]:
+            path = self._view.outside(os.fsdecode(name))
+            with suppress(OSError):
+                now = procfs.inode(os.stat(path, follow_symlinks=name in head.inodes))
+                is_own, has_its_number = self._view.mount_of(path), not (now[1] ^ old[1]) % (1 << _NUMBER_BITS)
+                if is_own or has_its_number:
+                    self.note(path)
+                    if old[0] not in self._devices.values():
+                        self._devices.setdefault(now[0], old[0])
+                if name in head.inodes or ((is_own or has_its_number) and now not in self._known):
+                    self.keep(now, old)
+        kernels, shown = set(self._devices), set(self._devices.values())
+        self._devices.update(zip(sorted(shown - kernels), sorted(kernels - shown), strict=True))
+
+    def keep(self, now: Inode, old: Inode) -> None:
+        self._taken.add(old)
+        self.differ |= now != old
+        if self._known.setdefault(now, old) != old:
+            self._retired.add(old)

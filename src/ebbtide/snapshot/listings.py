@@ -1,0 +1,70 @@
+"""Lists a rank's own folders in an order that depends only on the names, and so is the same after a move.
+
+A file system's order depends on its type, its history and a random seed. So the tracer answers `getdents64`, with the
+inode numbers that the rank knows. As on ext4, a position is the hash of a name, and outlasts changes to the folder.
+"""
+
+import bisect
+import ctypes
+import errno
+import os
+import struct
+import zlib
+
+from ebbtide.snapshot import procfs, restorable
+from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
+
+_ENTRY = struct.Struct("=QqHB")  # its inode number, the position after it, its size and its kind; the name follows
+_FIRST = {b".": 1, b"..": 2}
+_POSITIONS = (1 << 31) - 4
+_KEPT = 16  # listings that are under way
+
+
+def answer(tree: Tree, task: Task, registers: Registers) -> bool:
+    """Turns the call into an `lseek` past the entries that it is given. False if it is left to the kernel."""
+    descriptor, address, room = as_int(registers.arguments[0]), registers.arguments[1], as_int(registers.arguments[2])
+    link = f"/proc/{task.tid}/fd/{descriptor}"
+    if not tree.view.mount_of(tree.view.from_kernel(os.readlink(link))):
+        return False
+    (position, flags), inode = procfs.position_and_flags(task.tid, descriptor), procfs.inode(os.stat(link))
+    if flags & os.O_PATH:
+        return False
+    if not (listing := tree.listings.pop(inode, None)) or not position:
+        listing = _read(tree, link, inode[0])
+    at, given = bisect.bisect_left(listing, (position + 1,)), bytearray()
+    if has_more := at < len(listing):
+        tree.listings = dict([*tree.listings.items(), (inode, listing)][-_KEPT:])
+    while at < len(listing) and len(given) + len(listing[at][1]) <= room:
+        (position, entries), at = listing[at], at + 1
+        given += entries
+    task.write(address, bytes(given))
+
+    def give_count(after: Registers) -> None:
+        if not failed(after.result):
+            after.result = -errno.EINVAL if has_more and not given else len(given)
+        after.number = CALL_NUMBERS["getdents64"]
+
+    task.at_return.append(give_count)
+    registers.number = CALL_NUMBERS["lseek"]
+    task.change_arguments(registers, {1: position, 2: os.SEEK_SET})
+    return True
+
+
+def _read(tree: Tree, link: str, device: int) -> list[tuple[int, bytes]]:
+    """Each position, with the entries that have it."""
+    found, buffer = dict[int, bytes](), ctypes.create_string_buffer(1 << 15)
+    folder = restorable.open_as_before(link, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        while count := syscall("getdents64", folder, buffer, len(buffer)):
+            entries, at = buffer.raw, 0
+            while at < count:
+                number, _, size, kind = _ENTRY.unpack_from(entries, at)
+                name, at = entries[at + _ENTRY.size : at + size].partition(b"\0")[0], at + size
+                position = _FIRST.get(name) or 3 + zlib.crc32(name) % _POSITIONS
+                entry = _ENTRY.pack(tree.identities.known((device, number))[1], position, size, kind) + name
+                found[position] = found.get(position, b"") + entry.ljust(size, b"\0")
+    finally:
+        os.close(folder)
+    return sorted(found.items())
