@@ -247,6 +247,29 @@ def libraries(place, library):
     assert {ctypes.CDLL(second_name).count() for second_name in loaded} == {2}
 
 
+def forked_pool(parent):
+    """Eight children share a table, which their parent keeps or rewrites. Each changes and discards a page of it."""
+    size, children, main = 64 << 20, [], os.getpid()
+    ctypes.memset(table := map_and_close(-1, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS, size), 1, size)
+    (started, start), (ended, end) = os.pipe(), os.pipe()
+    for number in range(8):
+        if not (child := os.fork()):
+            table[number * PAGE] = 2
+            libc.madvise(ctypes.c_long(ctypes.addressof(table) + (8 + number) * PAGE), PAGE, mmap.MADV_DONTNEED)
+            os.write(start, b"x")
+            os.read(ended, 1)
+            expected = bytes({number: 2, 8 + number: 0}.get(page, 1) for page in range(size // PAGE))
+            os._exit(table[::PAGE] != expected or os.getppid() != main)
+        children.append(child)
+        os.read(started, 1)
+    ctypes.memset(table, 3, size if parent == "rewrites" else 1)
+    gate()
+    used = sum(int(Path(f"/proc/{each}/smaps_rollup").read_text().split("Pss:")[1].split()[0]) for each in children)
+    os.write(end, bytes(8))
+    assert not any(os.wait()[1] for _ in children) and table[0] == b"\3"
+    assert used << 10 < 2 * size, used
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]](*sys.argv[2:])
     print("right")

@@ -171,6 +171,27 @@ static int depth(int left) {
   return left ? depth(left - 1) + frame[0] : 0;
 }
 CASE(stack_growth, RESTORED, RESTORED) { gate(), CHECK(depth(1500) == 1500); }
+CASE(room_for_a_large_stack, RESTORED, RESTORED) { /* the test needs a host without address randomisation to fail */
+  struct rlimit limit;
+  getrlimit(RLIMIT_STACK, &limit);
+  if (limit.rlim_cur != 1 << 30) {
+    limit.rlim_cur = 1 << 30;
+    CHECK(!setrlimit(RLIMIT_STACK, &limit) && !execl("/proc/self/exe", "states", "room_for_a_large_stack", NULL));
+  }
+  gate();
+  char* memory = map(200 << 20, READ_WRITE, MAP_PRIVATE);
+  CHECK(memory > (char*)&limit || (char*)&limit - memory > (1 << 30) + (190 << 20));
+}
+CASE(untouched_memory, RESTORED, RESTORED) {
+  int size = 64 << 20, resident;
+  volatile char *private = map(size, READ_WRITE, MAP_PRIVATE), *shared = map(size, READ_WRITE, MAP_SHARED);
+  for (int at = 0; at < size; at += PAGE) CHECK(!private[at]);
+  private[size / 2] = shared[size / 2] = shared[5] = 1;
+  gate();
+  CHECK(file_has("/proc/self/statm", " ") && sscanf(text, "%*d %d", &resident) && resident < size / PAGE / 4);
+  CHECK(!mincore((char*)shared, size, text) && !text[size / PAGE / 4]);
+  CHECK(private[size / 2] && shared[size / 2] && shared[5] && !shared[size - 1]);
+}
 CASE(heap_growth, RESTORED, RESTORED) {
   ready();
   char *memory = sbrk(5000), *end = sbrk(0);

@@ -35,6 +35,7 @@ class Memory(Struct):
     ranges: list[tuple[int, int]]  # in which they were sought
     watch: WriteWatch | None
     period: object  # the watch's, when they were found
+    relatives: list[int] = []  # the places of its parent and its elder sibling among the rank's processes
 
 
 class Seed:
@@ -90,6 +91,24 @@ class _Contents(Struct, frozen=True):
 _NOTHING = _Contents(Image(b"", memoryview(b""), []), {})
 
 
+def _originals(memories: Sequence[Memory], before: _Contents) -> Numbers:
+    """For each page of all the processes, the place of the first that it has been shared with since a fork."""
+    starts = np.cumsum([0, *(len(memory.own.numbers) for memory in memories)])
+    found = np.arange(starts[-1])
+    for memory, start in zip(memories, starts, strict=False):
+        unmatched = np.flatnonzero(~memory.own.are_exclusive)
+        for index in memory.relatives:
+            theirs = np.flatnonzero(~(other := memories[index]).own.are_exclusive)
+            theirs = runs.look_up(memory.own.numbers[unmatched], other.own.numbers[theirs], theirs)
+            own, theirs = unmatched[theirs != NOWHERE], theirs[theirs != NOWHERE]
+            slots = before.unchanged_slots(memory)[own]
+            is_equal = (slots != NOWHERE) & (slots == before.unchanged_slots(other)[theirs])
+            is_equal[~is_equal] = memory.own.only(own[~is_equal]).equal(other.own.only(theirs[~is_equal]))
+            found[start + own[is_equal]] = found[starts[index] + theirs[is_equal]]
+            unmatched = np.setdiff1d(unmatched, own[is_equal], assume_unique=True)
+    return found
+
+
 class Buffer:
     """Holds the pages of one image at a time. The next copy into it overwrites them, and nothing else may."""
 
@@ -116,7 +135,9 @@ class Buffer:
     def fill(self, plan: Plan, memories: Sequence[Memory]) -> tuple[Image, list[Numbers]]:
         """Returns an image without a head or files, and the slots of each process's pages."""
         first, counts = plan.size // PAGE_BYTES, [len(memory.own.numbers) for memory in memories]
-        pages = self.reserve((total := first + sum(counts)) * PAGE_BYTES)
+        originals = _originals(memories, self._contents)
+        is_original = originals == np.arange(len(originals))
+        pages = self.reserve((total := first + int(is_original.sum())) * PAGE_BYTES)
         before = self._contents if self._contents.image.pages.obj is pages.obj else _NOTHING
         self._contents = _NOTHING  # in case the copy fails half way
 
@@ -124,14 +145,17 @@ class Buffer:
         if before.seed:  # for one process only, since its forks would want the same slots
             slots[: counts[0]] = before.seed.unchanged_slots(memories[0])
         stays, is_free, known = (first <= slots) & (slots < total), np.arange(total) >= first, KnownHashes(total)
+        if len(memories) > 1:  # pages that had one slot may now each need their own
+            candidates, stays = np.flatnonzero(stays & is_original), np.zeros_like(stays)
+            stays[candidates[np.unique(slots[candidates], return_index=True)[1]]] = True
         is_free[kept := slots[stays]] = False
-        slots[~stays] = np.flatnonzero(is_free)
+        slots[is_read := is_original & ~stays] = np.flatnonzero(is_free)
         if before.image.known:
             known.halves[kept] = before.image.known.halves.take(kept, axis=0)
 
         plan.copy(pages)
-        tables, held = np.split(slots, ends := np.cumsum(counts)[:-1]), {}
-        for memory, table, changed in zip(memories, tables, np.split(~stays, ends), strict=True):
+        tables, held = np.split(slots[originals], ends := np.cumsum(counts)[:-1]), {}
+        for memory, table, changed in zip(memories, tables, np.split(is_read, ends), strict=True):
             memory.own.only(changed).read(table[changed], pages)
             if memory.watch:
                 memory.watch.after_copy(memory.own.pid, memory.ranges)

@@ -109,8 +109,9 @@ class Capture:
         size = 0
         for pid in self._tree.pids():
             with suppress(OSError, KeyError):  # it has just ended
-                status = procfs.fields(f"/proc/{pid}/status")
-                size += sum(procfs.size(status[field]) for field in ("RssAnon", "VmSwap"))
+                is_main = pid == self._tree.main  # the pages that others share with it are copied once
+                file, *fields = ("status", "RssAnon", "VmSwap") if is_main else ("smaps_rollup", "Private_Dirty")
+                size += sum(procfs.size(procfs.fields(f"/proc/{pid}/{file}")[field]) for field in fields)
                 for _, (area, *_) in itertools.groupby(procfs.areas(pid), _kind):
                     with suppress(OSError, Unsavable):  # that is for the capture to say, if it is still so
                         self._sources.of_mapped_name(area)
@@ -363,7 +364,8 @@ class Capture:
                 if sharing == "p" and "dp" not in flags:
                     private += [(area.start, area.end) for area in alike if area.has_own_pages]
         ranges, watch = pages.merged(private), self._tree.watches.get(pid)
-        self._memories.append(Memory(pages.OwnPages.find(pid, ranges, watch), ranges, watch, watch and watch.period))
+        own, relatives = pages.OwnPages.find(pid, ranges, watch), self.head.relatives(len(self._memories))
+        self._memories.append(Memory(own, ranges, watch, watch and watch.period, relatives))
 
     def _areas(self, pid: int) -> list[procfs.Area]:
         """Only smaps has flags, and tells which large reservations need not be searched for pages."""

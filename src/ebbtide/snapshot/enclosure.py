@@ -42,6 +42,16 @@ def spawn_empty(stops: Stops, channel: socket.socket) -> Task:
     return task
 
 
+def spawn_for_restores(stops: Stops, channel: socket.socket) -> Task:
+    """As `spawn_empty`, but new mappings will leave room for any stack. The kernel settles that at an `exec`."""
+    (task := spawn_empty(stops, channel)).set_mask(ALL_SIGNALS)
+    limits.lift(task.tid)
+    stub.plant(task)
+    task.write(stub.DATA_AT, EMPTY_PROGRAM.encode())
+    stub.call(task, "execve", b"/proc/self/exe", struct.pack("2Q", stub.DATA_AT, 0), 0)
+    return task
+
+
 def build(tree: Tree, first: Task, channel: socket.socket, descriptors: Mapping[int, int]) -> Task:
     """Turns `first`, whose descriptor 0 is the channel's other end, into process 1 or its parent.
 

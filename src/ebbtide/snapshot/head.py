@@ -285,6 +285,12 @@ class Head(Struct, kw_only=True):
     def main_process(self) -> Process:
         return next(process for process in self.processes if process.id == self.main)
 
+    def relatives(self, index: int) -> list[int]:
+        """The places of a process's parent and its next elder sibling, if a restore could fork it from them."""
+        earlier, parent = list(enumerate(self.processes[:index])), self.processes[index].parent
+        siblings = [at for at, other in earlier if other.parent == parent and not other.leads_group]
+        return [at for at, other in earlier if other.id == parent] + siblings[-1:]
+
 
 class _Versioned(Struct):
     version: int

@@ -15,9 +15,9 @@ from contextlib import ExitStack, suppress
 from msgspec.structs import replace
 
 from ebbtide.base import linux
-from ebbtide.snapshot import enclosure, known_files, limits, restore_memory, stub, x86_64
+from ebbtide.snapshot import enclosure, known_files, restore_memory, stub, x86_64
 from ebbtide.snapshot.head import KnownFile, Mapping, Stored
-from ebbtide.snapshot.ptrace import ALL_SIGNALS, Stops, Task
+from ebbtide.snapshot.ptrace import Stops, Task
 from ebbtide.snapshot.sample import Sample, is_ordinary
 from ebbtide.snapshot.table import Clone
 
@@ -80,18 +80,16 @@ class Mould:
     def _build(self, channel: socket.socket) -> int:
         stops, sample = Stops(), self.sample
         try:
-            task = enclosure.spawn_empty(stops, channel)
+            task = enclosure.spawn_for_restores(stops, channel)
         finally:  # one that is killed before it is traced must be waited for too
             for pid in stops.living:
                 self._closing.callback(_end, linux.pidfd_open(pid))
-        task.set_mask(ALL_SIGNALS)
-        limits.lift(task.tid)
         stub.plant(task)
         stub.run(task, [("dup2", 0, 1), ("close", 0)])  # files are opened as descriptor 0
         restore_memory.clear(task, [], _VDSO_AT)
         paths: dict[object, bytes] = {Stored(index): path for index, (path, _) in enumerate(self._files)}
         pages = restore_memory.Pages(sample.numbers, sample.slots, sample.pages)
-        restore_memory.fill(task, self._mappings, set(), [pages], lambda mapping: paths[mapping.source])
+        restore_memory.fill(task, self._mappings, set(), [pages], paths)
         for file, (path, _) in zip(sample.layout.stored, self._files, strict=True):
             if not known_files.is_here(replace(file, path=path)):
                 raise FileNotFoundError(f"{os.fsdecode(path)} has just been replaced")

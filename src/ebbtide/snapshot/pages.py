@@ -15,7 +15,7 @@ from ebbtide.snapshot.head import Span
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
 from ebbtide.snapshot.ptrace import syscall
 from ebbtide.snapshot.runs import Mask
-from ebbtide.snapshot.write_watch import WriteWatch
+from ebbtide.snapshot.write_watch import WriteWatch, only_read
 
 _MOST_RUNS, _MOST_PAGES = 1024, 1 << 18  # in one call
 _HASHED_AT_ONCE = 256  # so many pages stay in the processor's cache
@@ -51,9 +51,12 @@ class OwnPages(Struct, frozen=True):
         if watch and (tops & _SWAPPED).any() and watch.drop_markers(pid):
             return cls.find(pid, ranges, watch)
         are_unwritten = runs.are_within(found, watch.unwritten(pid) if watch else [])
-        return cls(pid, found, tops & _EXCLUSIVE != 0, are_unwritten).only(tops & _OF_A_FILE == 0)
+        are_own = (tops & _OF_A_FILE == 0) & ~runs.are_within(
+            found, only_read(pid, ranges[0][0], ranges[-1][1]) if ranges else []
+        )
+        return cls(pid, found, tops & _EXCLUSIVE != 0, are_unwritten).only(are_own)
 
-    def only(self, chosen: Mask | slice) -> "OwnPages":
+    def only(self, chosen: Mask | Numbers | slice) -> "OwnPages":
         return OwnPages(self.pid, self.numbers[chosen], self.are_exclusive[chosen], self.are_unwritten[chosen])
 
     def read(self, slots: Numbers, pages: memoryview) -> None:
@@ -68,6 +71,16 @@ class OwnPages(Struct, frozen=True):
             part = self.only(chosen := slice(first, first + _HASHED_AT_ONCE))
             part.read(slots := np.arange(len(part.numbers)), scratch)
             found[chosen] = hash_pages(scratch, slots)
+        return found
+
+    def equal(self, other: "OwnPages") -> Mask:
+        """Compares each page with the one at the same place in the other's list."""
+        scratch, found = np.zeros((2, _HASHED_AT_ONCE, PAGE_BYTES // 8), np.int64), np.zeros(len(self.numbers), bool)
+        for first in range(0, len(found), _HASHED_AT_ONCE):
+            slots = np.arange(len(found[chosen := slice(first, first + _HASHED_AT_ONCE)]))
+            for own, room in zip((self, other), scratch, strict=True):
+                own.only(chosen).read(slots, room.data.cast("B"))
+            found[chosen] = (scratch[0] == scratch[1]).all(axis=1)[slots]
         return found
 
 

@@ -35,7 +35,7 @@ from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.snapshot.mould import Mould
 from ebbtide.snapshot.ptrace import ALL_SIGNALS, Task, syscall
 from ebbtide.snapshot.restore_descriptors import CHANNEL, OpenFiles, take_locks
-from ebbtide.snapshot.restore_memory import Inheritance, fill, open_flags, prepare
+from ebbtide.snapshot.restore_memory import Inheritance, closest_relative, fill, open_flags, prepare
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.table import Clone, Prctl
 from ebbtide.snapshot.tree import Tree
@@ -66,26 +66,29 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
     ours, theirs = socket.socketpair()
     with ours, theirs:
         moulded = mould.fork(tree.stops, theirs) if mould else None
-        first = moulded or enclosure.spawn_empty(tree.stops, theirs)
-        leaders = _spawn_processes(tree, head, enclosure.build(tree, first, ours, {CHANNEL: theirs.fileno()}))
-        present, lacking = {}, {}
-        for process in head.processes:
-            starts = mould.provides(process.mappings, head.stored, stand_ins) if mould and moulded else set()
-            inheritance = Inheritance(mould.sample, starts) if mould else None
-            present[process.id], lacking[process.id] = prepare(
-                tree, leaders[process.id], head, process, image, inheritance
-            )
+        first = moulded or enclosure.spawn_for_restores(tree.stops, theirs)
+        init = enclosure.build(tree, first, ours, {CHANNEL: theirs.fileno()})
+        stub.run(init, enclosure.default_handlers())
+        if tree.plain:
+            tree.inner_ids.update(zip((init.tid, os.getsid(init.tid)), head.outer_ids, strict=True))
+        leaders, present, lacking = {0: init}, {}, {}
+        for index, process in enumerate(head.processes):
+            relative = closest_relative(head, index) if process.id != head.main else None
+            leaders[process.id] = leader = _spawn_process(tree, leaders, process, relative)
+            origin: Inheritance | Process | None = relative
+            if mould and not (relative or process.parent):
+                starts = mould.provides(process.mappings, head.stored, stand_ins) if moulded else set()
+                origin = Inheritance(mould.sample, starts)
+            present[process.id], lacking[process.id] = prepare(tree, leader, head, process, image, origin)
+        tree.main = leaders[head.main].tid
+        enclosure.set_last_id(tree)
+        enclosure.settle(tree)
         (files := OpenFiles(tree, head, leaders, stand_ins, ours, present)).deliver(contents)
     home.set_attributes(tree.view.home, head.home)
     paths: dict[object, bytes] = {Stored(index): file.path for index, file in enumerate(head.stored)}
     for process in head.processes:
-        fill(
-            leaders[process.id],
-            process.mappings,
-            present[process.id],
-            lacking[process.id],
-            lambda one: paths[one.source],
-        )
+        of_files = [mapping for mapping in process.mappings if mapping.source]
+        fill(leaders[process.id], of_files, present[process.id], lacking[process.id], paths)
     for index, file in enumerate(head.stored):
         if Stored(index) not in stand_ins and not known_files.is_here(file):
             raise Unfit(f"{os.fsdecode(file.path)} was replaced during the restore")
@@ -99,24 +102,17 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
         _finish(tree, leaders[process.id], process)
 
 
-def _spawn_processes(tree: Tree, head: Head, init: Task) -> dict[int, Task]:
-    """Returns their main threads, by their ids."""
-    stub.run(init, enclosure.default_handlers())
-    if tree.plain:
-        tree.inner_ids.update(zip((init.tid, os.getsid(init.tid)), head.outer_ids, strict=True))
-    leaders = {0: init}
-    for process in head.processes:
-        leaders[process.id] = leader = tree.add(_spawn(tree, leaders[process.parent], process.id), process.id)
-        notes = leader.process
-        notes.program, notes.restored_parent = os.fsdecode(process.program), leaders[process.parent].process
-        notes.earlier_cpu_ns, notes.earlier_children_cpu_ns = process.cpu_ns, process.children_cpu_ns
-        _lead(leader, process)
-        for child in process.ended_children:
-            _make_ended_child(tree, leader, child)
-    tree.main = leaders[head.main].tid
-    enclosure.set_last_id(tree)
-    enclosure.settle(tree)
-    return leaders
+def _spawn_process(tree: Tree, leaders: Mapping[int, Task], process: Process, relative: Process | None) -> Task:
+    """Forks it from its relative, or else from its parent."""
+    is_sibling = relative is not None and relative.id != process.parent
+    task = _spawn(tree, leaders[relative.id if relative else process.parent], process.id, Clone.PARENT * is_sibling)
+    notes = tree.add(task, process.id).process
+    notes.program, notes.restored_parent = os.fsdecode(process.program), leaders[process.parent].process
+    notes.earlier_cpu_ns, notes.earlier_children_cpu_ns = process.cpu_ns, process.children_cpu_ns
+    _lead(task, process)
+    for child in process.ended_children:
+        _make_ended_child(tree, task, child)
+    return task
 
 
 def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:

@@ -1,10 +1,11 @@
 """Gives an empty process the mappings and pages of a saved one."""
 
+import bisect
 import functools
 import itertools
 import mmap
 import os
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +32,9 @@ class Pages(NamedTuple):
     slots: Numbers
     contents: memoryview
 
+    def only(self, chosen: runs.Mask) -> "Pages":
+        return Pages(self.numbers[chosen], self.slots[chosen], self.contents)
+
 
 class Inheritance(NamedTuple):
     """What a process has from a mould."""
@@ -39,21 +43,78 @@ class Inheritance(NamedTuple):
     starts: set[int]  # of its saved mappings that are there already, with the sample's pages in them
 
 
+class Progress(NamedTuple):
+    """What `fill` has yet to do for a process."""
+
+    present: set[int]  # the starts of the mappings that it has
+    lacking: list[Pages]
+
+
+def closest_relative(head: Head, index: int) -> Process | None:
+    """The one with which a process shares most pages, if it shares any."""
+    own = runs.split(head.processes[index].runs)
+
+    def count_shared(other: Process) -> int:
+        return int(np.count_nonzero((runs.look_up(own[0], *runs.split(other.runs)) == own[1]) & (own[1] != NOWHERE)))
+
+    closest = max((head.processes[other] for other in head.relatives(index)), key=count_shared, default=None)
+    return closest if closest and count_shared(closest) else None
+
+
 def prepare(
-    tree: Tree, task: Task, head: Head, process: Process, image: Image, inheritance: Inheritance | None
-) -> tuple[set[int], list[Pages]]:
-    """Empties the process. Returns the starts of the mappings that it keeps and the pages that it lacks."""
+    tree: Tree, task: Task, head: Head, process: Process, image: Image, origin: Inheritance | Process | None
+) -> Progress:
+    """Gives a new fork of `origin` the memory that is no file's, so that its own forks can share that in turn."""
     saved, kept = Pages(*runs.split(process.runs), image.pages), []
-    if inheritance:
+    plain = [mapping for mapping in process.mappings if mapping.source is None]
+    if isinstance(origin, Inheritance):
         sizes = zip(process.mappings, _bytes_within(process.mappings, [saved]), strict=True)
-        kept = [
-            (one.start, one.end) for one, size in sizes if one.start in inheritance.starts and not _is_huge(one, size)
-        ]
+        kept = [(one.start, one.end) for one, size in sizes if one.start in origin.starts and not _is_huge(one, size)]
+    elif origin:
+        kept = _inherited(plain, origin)
     _clear_and_place_vdso(tree, task, head, process, kept)
-    if process.no_huge_pages:
-        task.call("prctl", table.Prctl.SET_THP_DISABLE, 1)
-    lacking = _reconcile(task, saved, image, inheritance.sample, kept) if inheritance else [saved]
-    return {start for start, _ in kept}, lacking
+    if any(each.no_huge_pages for each in head.processes):
+        task.call("prctl", table.Prctl.SET_THP_DISABLE, bool(process.no_huge_pages))
+    if isinstance(origin, Inheritance):
+        lacking = _reconcile(task, saved, image, origin.sample, kept)
+    elif origin:
+        numbers, slots = runs.split(origin.runs)
+        _discard(task, numbers, saved.numbers, kept)
+        is_shared = runs.are_within(saved.numbers, kept) & (runs.look_up(saved.numbers, numbers, slots) == saved.slots)
+        lacking = [saved.only(~is_shared)]
+    else:
+        lacking = [saved]
+    present, ranges = {start for start, _ in kept}, [(mapping.start, mapping.end) for mapping in plain]
+    parts = [(each, runs.are_within(each.numbers, ranges)) for each in lacking]
+    fill(task, plain, present, [each.only(is_plain) for each, is_plain in parts], {})
+    return Progress(present, [each.only(~is_plain) for each, is_plain in parts])
+
+
+def _inherited(mappings: list[Mapping], relative: Process) -> list[tuple[int, int]]:
+    """Those that lie within the relative's memory of the same kind."""
+
+    def kind(mapping: Mapping) -> str:
+        return (
+            mapping.permissions if mapping.source is None and table.RARE_FLAGS.isdisjoint(mapping.flags.split()) else ""
+        )
+
+    theirs = [
+        (*span, each)
+        for each, alike in itertools.groupby(relative.mappings, kind)
+        for span in pages.merged((mapping.start, mapping.end) for mapping in alike)
+    ]
+    around = ((one, theirs[bisect.bisect_left(theirs, (one.start + 1,)) - 1]) for one in mappings if kind(one))
+    return [
+        (one.start, one.end)
+        for one, (start, end, each) in around
+        if start <= one.start < one.end <= end and each == kind(one)
+    ]
+
+
+def _discard(task: Task, inherited: Numbers, wanted: Numbers, kept: list[tuple[int, int]]) -> None:
+    unwanted = inherited[runs.are_within(inherited, kept) & (runs.look_up(inherited, wanted, wanted) == NOWHERE)]
+    stretches = (runs.join(unwanted, unwanted) * PAGE_BYTES).tolist()
+    stub.run(task, [("madvise", start, size, mmap.MADV_DONTNEED) for start, _, size in stretches])
 
 
 def open_flags(mapping: Mapping) -> int:
@@ -77,16 +138,16 @@ def fill(
     mappings: list[Mapping],
     present: set[int],
     lacking: Sequence[Pages],
-    find: Callable[[Mapping], bytes],
+    paths: dict[object, bytes],
 ) -> None:
-    """Makes the mappings whose starts are not `present`, and writes pages. `find` gives a path."""
+    """Makes the mappings whose starts are not `present`, and writes pages. `paths` are by source."""
     before, after, opened = list[Call](), list[Call](), None
     for mapping, written_bytes in zip(mappings, _bytes_within(mappings, lacking), strict=True):
         span, protection = (mapping.start, mapping.end - mapping.start), _protection(mapping.permissions)
         if is_unlocked := written_bytes and protection != stub.READ_WRITE:
             after.append(("mprotect", *span, protection))
         if mapping.start not in present:
-            if mapping.source and opened != (opening := ("open", find(mapping), open_flags(mapping))):
+            if mapping.source and opened != (opening := ("open", paths[mapping.source], open_flags(mapping))):
                 before += [("close", 0), opening] if opened else [opening]
                 opened = opening
             before.append(mapping_call(mapping, bool(is_unlocked)))
@@ -115,9 +176,7 @@ def _reconcile(task: Task, saved: Pages, image: Image, sample: Sample, kept: lis
         is_inherited &= is_left_out
     else:
         is_inherited[is_inherited] = sample.outline.agrees(numbers[is_inherited], image.hashes(slots[is_inherited]))
-    is_unwanted = runs.are_within(sample.numbers, kept) & (runs.look_up(sample.numbers, numbers, numbers) == NOWHERE)
-    unwanted = (runs.join(sample.numbers[is_unwanted], sample.numbers[is_unwanted]) * PAGE_BYTES).tolist()
-    stub.run(task, [("madvise", start, size, mmap.MADV_DONTNEED) for start, _, size in unwanted])
+    _discard(task, sample.numbers, numbers, kept)
     own, borrowed = ~is_inherited & ~is_left_out, numbers[~is_inherited & is_left_out]
     return [
         Pages(numbers[own], slots[own], image.pages),

@@ -14,12 +14,14 @@ import stat
 from contextlib import suppress
 from functools import cached_property
 
-from ebbtide.snapshot import known_files, pages, procfs
+import numpy as np
+
+from ebbtide.snapshot import known_files, pages, procfs, runs, stub
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_calls import present_name
 from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Span, Stored
 from ebbtide.snapshot.holders import Holders
-from ebbtide.snapshot.image import MappedFile
+from ebbtide.snapshot.image import PAGE_BYTES, MappedFile
 from ebbtide.snapshot.procfs import Area, Inode
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.setup import HOME, is_within
@@ -28,6 +30,7 @@ from ebbtide.snapshot.tree import Removal, Tree
 
 LARGEST_LIBRARY_BYTES = 2 << 30
 LARGEST_HASHED_INPUT_BYTES = 64 << 20
+_WORTH_SEARCHING_BYTES, _PAGES_AT_ONCE = 1 << 20, 1 << 16
 _DELETED = re.compile(r"( \(deleted\)|/\.nfs[0-9a-f]{24})$")  # NFS renames a deleted file that is still open
 _NEVER_NAMED = re.compile(r"/#\d+ \(deleted\)$")  # made with O_TMPFILE
 _MAYMOVE, _FIXED, _DONTUNMAP = 1, 2, 4  # flags of `mremap`
@@ -112,13 +115,16 @@ class Sources:
             return
         hides = area.permissions[3] == "p" and len(pages.OwnPages.find(pid, [(area.start, area.end)]).numbers)
         size = 0 if hides else pages.backed_bytes(pid, area.start, area.end)
-        if size > file.parts.get(area.offset, Span(0, 0)).size:
-            file.parts[area.offset] = self._plan.add_memory(pid, area.start, area.start + size)
+        for start, end in _stretches_in_use(self._tree.tasks[pid], area, size):
+            if end - start > file.parts.get(area.offset + start, Span(0, 0)).size:
+                file.parts[area.offset + start] = self._plan.add_memory(pid, area.start + start, area.start + end)
         if not area.name.startswith("/dev/zero"):  # which is shared memory, made no longer than its mapping
             self._saved_from[area.inode] = area.offset
             if (rest := self._read_unseen(self._tree.tasks[pid], area, size)).size:
                 file.parts[area.offset + size] = rest
-        file.size = max((offset + span.size for offset, span in file.parts.items()), default=0)
+                size += rest.size
+        if size:
+            file.size = max(file.size, area.offset + size)
 
     def _read_unseen(self, task: Task, area: Area, skipped: int) -> Span:
         """Reads a file beneath the process's own pages, and beyond the mapping. Only root could open it again.
@@ -241,6 +247,23 @@ class Sources:
                 NamelessFile(inode=self._tree.identities.known(removal.inode if removal else inode))
             )
         return self._nameless[inode]
+
+
+def _stretches_in_use(task: Task, area: Area, size: int) -> list[tuple[int, int]]:
+    """Within the mapping's first `size` bytes. Reading an untouched page of shared memory would make it resident."""
+    if size < _WORTH_SEARCHING_BYTES or not area.name.startswith(("/dev/zero", "/memfd:")):
+        return [(0, size)]
+    step, states = _PAGES_AT_ONCE * PAGE_BYTES, bytearray()
+    with task.borrowed():
+        for at in range(0, size, step):
+            length = min(step, size - at)
+            states += stub.ask(task, length // PAGE_BYTES, "mincore", area.start + at, length, stub.DATA_AT)
+    if (memory := procfs.fields("/proc/meminfo"))["SwapFree"] != memory["SwapTotal"] and any(
+        each.start == area.start and each.has_own_pages for each in procfs.detailed_areas(task.pid)
+    ):
+        return [(0, size)]  # a page that is swapped out looks untouched
+    used = np.flatnonzero(np.frombuffer(states, np.uint8) & 1)
+    return [(start, start + length) for start, _, length in (runs.join(used, used) * PAGE_BYTES).tolist()]
 
 
 def _is_code(path: str) -> bool:

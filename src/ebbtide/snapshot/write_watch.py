@@ -28,7 +28,7 @@ _HUGE_PAGE_BYTES = 2 << 20
 _USER_MODE_ONLY = 1  # which needs no privilege
 _API, _REGISTER, _SET_PROTECTION, _PAGEMAP_SCAN = 0xC018AA3F, 0xC020AA00, 0xC018AA06, 0xC0606610  # for `ioctl`
 _API_VERSION, _FEATURE_WP_ASYNC, _MODE_WP, _WP_MATCHING = 0xAA, 1 << 15, 2, 1
-_IS_WATCHED, _IS_WRITTEN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED, _IS_HUGE = 1, 2, 4, 8, 16, 64
+_IS_WATCHED, _IS_WRITTEN, _IS_FILE, _IS_PRESENT, _IS_SWAPPED, _IS_ZERO, _IS_HUGE = 1, 2, 4, 8, 16, 32, 64
 _SCAN_BYTES, _REGIONS_AT_ONCE = 96, 512
 
 
@@ -89,6 +89,11 @@ class WriteWatch:
         if self._file:
             self._file.close()
         self._file = None
+
+
+def only_read(pid: int, start: int, end: int) -> list[tuple[int, int]]:
+    """The stretches that show the kernel's page of zeros, as far as it can tell."""
+    return _scan(pid, _IS_PRESENT | _IS_ZERO, 0, start=start, end=end) if CAN_SCAN else []
 
 
 def has_huge_pages(pid: int, start: int, end: int) -> bool:
