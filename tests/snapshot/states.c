@@ -463,6 +463,66 @@ CASE(posix_timer, RESTORED, RESTORED) {
   for (signals_caught = signal_value = 0; signals_caught < 3;) pause();
   CHECK(signal_value == 42 && !timer_delete(timer) && !timer_create(CLOCK_MONOTONIC, &event, &timer));
 }
+CASE(unread_ticks, RESTORED, RESTORED) {
+  int stopped = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK), running = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK);
+  struct itimerspec every = {{0, 10000000}, {0, 10000000}};
+  timer_t timer;
+  siginfo_t info;
+  long ticks;
+  sigprocmask(SIG_BLOCK, only(SIGALRM), 0), timer_create(CLOCK_MONOTONIC, 0, &timer);
+  timer_settime(timer, 0, &every, 0), timerfd_settime(running, 0, &every, 0);
+  every.it_value.tv_nsec = 0;
+  timerfd_settime(stopped, 0, &every, 0);
+  sleep(3), gate(), usleep(20000);
+  CHECK(read(stopped, &ticks, 8) < 0 && read(running, &ticks, 8) == 8 && ticks >= 300);
+  CHECK(sigwaitinfo(only(SIGALRM), &info) == SIGALRM && timer_getoverrun(timer) >= 299);
+}
+CASE(timers_for_a_time_of_day, RESTORED, RESTORED) {
+  int file = timerfd_create(CLOCK_REALTIME, 0);
+  struct itimerspec due = {.it_value = {time(0) + 1000}}, left[2];
+  timer_t timer;
+  timer_create(CLOCK_REALTIME, 0, &timer), timer_settime(timer, TIMER_ABSTIME, &due, 0);
+  timerfd_settime(file, TFD_TIMER_ABSTIME, &due, 0);
+  gate();
+  double before = now(CLOCK_REALTIME);
+  timer_gettime(timer, left), timerfd_gettime(file, left + 1);
+  for (int each = 0; each < 2; each++) {
+    double early = due.it_value.tv_sec - left[each].it_value.tv_sec - left[each].it_value.tv_nsec * 1e-9;
+    CHECK(early > before - 1 && early < now(CLOCK_REALTIME) + 1);
+  }
+}
+CASE(clock_by_the_id_zero, RESTORED, RESTORED) {
+  clockid_t own;
+  for (clock_getcpuclockid(0, &own); now(own) < .2;) continue;
+  gate(), CHECK(now(own) >= .2);
+}
+CASE(time_of_an_unawaited_child, RESTORED, RESTORED) {
+  struct tms used;
+  if (!fork()) {
+    while (clock() < CLOCKS_PER_SEC / 5) continue;
+    _exit(0);
+  }
+  waitid(P_ALL, 0, &(siginfo_t){0}, WEXITED | WNOWAIT), gate(), wait(0), times(&used);
+  CHECK(used.tms_cutime + used.tms_cstime >= 15 && used.tms_cutime + used.tms_cstime < 35);
+}
+CASE(memfd_that_is_sealed_late, RESTORED, RESTORED) {
+  int open = memfd_create("x", MFD_ALLOW_SEALING), shut = memfd_create("x", 0);
+  gate(), CHECK(!fcntl(open, F_ADD_SEALS, F_SEAL_WRITE) && fcntl(shut, F_ADD_SEALS, F_SEAL_WRITE));
+}
+CASE(name_of_a_closed_listener, RESTORED, RESTORED) { listen_at(temporary("s")), close(ends[0]), gate(), CHECK(!unlink(temporary("s"))); }
+CASE(own_paths_that_the_kernel_reads, RESTORED, RESTORED) {
+  char here[sizeof "/ebbtide-rank/job"];
+  struct sockaddr_un address = {AF_UNIX};
+  gate();
+  CHECK(getcwd(here, sizeof here) && !getcwd(here, sizeof here - 1) && errno == ERANGE);
+  CHECK(!system("cp /bin/echo $TMPDIR; echo \"#! $TMPDIR/echo a  b \" > one; echo \"#!$PWD/one\" > two; chmod +x one two;"
+                "test \"$(./two c d)\" = \"a  b $PWD/one ./two c d\""));
+  int own = socket(AF_UNIX, SOCK_DGRAM, 0);
+  strcpy(address.sun_path, temporary("s"));
+  CHECK(!bind(own, &address, sizeof address) && sendto(own, "a", 1, 0, &address, sizeof address) == 1);
+  CHECK(sendmsg(own, &(struct msghdr){&address, sizeof address, &(struct iovec){"bc", 2}, 1}, 0) == 2);
+  CHECK(read(own, text, 9) == 1 && read(own, text, 9) == 2);
+}
 CASE(cpu_timer, TIMER, TIMER) { timer_create(CLOCK_PROCESS_CPUTIME_ID, 0, &(timer_t){0}), gate(); }
 CASE(monotonic_clock, RESTORED, RESTORED) {
   double before = now(CLOCK_MONOTONIC), after;

@@ -1,9 +1,10 @@
 """What a rank knows of the hook that it is running: who may make calls, what is unfinished, and where the time goes."""
 
 from collections.abc import Callable, Hashable
-from ctypes import c_int64
+from ctypes import PyDLL, c_int64
+from functools import partial
 from threading import get_ident
-from time import clock_gettime
+from time import CLOCK_PROCESS_CPUTIME_ID
 from typing import NoReturn
 
 import numpy as np
@@ -12,9 +13,11 @@ from ebbtide.job.api import JobError, when
 from ebbtide.rank import native
 from ebbtide.rank.messages import MAX_PHASES, Finished, Waiting
 
-# Linux's other name for the process's processor clock. In a restored rank the tracer stops each read by the usual
-# name, to add the time that was used before. This one needs no such correction, since no hook spans a restore.
-_PROCESS_CPU = -6
+# In a restored rank the tracer stops each read of a processor clock, to add the time that was used before. A hook needs
+# no such correction, since none spans a restore. So its reads have the mark of `snapshot/x86_64.py`, and pass.
+_CLOCK_GETTIME, _UNCORRECTED = 228, 0x65626274
+_reading = (c_int64 * 2)()
+_read_processor_clock = partial(PyDLL(None).syscall, _CLOCK_GETTIME, CLOCK_PROCESS_CPUTIME_ID, _reading, _UNCORRECTED)
 
 
 def vote(stop: object) -> bool:
@@ -96,7 +99,8 @@ class Hook:
 
     def _own_s(self) -> float:
         """Processor time, since the wall clock also runs while the worker's other ranks have the core."""
-        return clock_gettime(_PROCESS_CPU) + self._spent_s - self._library_ns.value / 1e9
+        _read_processor_clock()
+        return float(_reading[0] + _reading[1] / 1e9) + self._spent_s - self._library_ns.value / 1e9
 
     def admit(self) -> None:
         """Begins each call that the job's code makes."""

@@ -12,15 +12,18 @@ from ebbtide.snapshot import (
     file_calls,
     interrupted,
     listings,
+    lost_programs,
     map_origins,
     node_calls,
     own_kills,
     plain,
     plain_ids,
     printing,
+    processors,
     remapping,
     seccomp,
     table,
+    timers,
     x86_64,
 )
 from ebbtide.snapshot.file_events import Create
@@ -50,7 +53,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 def filter_for(tree: Tree) -> bytes:
     stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS, own_kills.STOPS]
-    stops += interrupted.stops(tree.timed_sockets)
+    stops += [timers.STOPS, *interrupted.stops(tree.timed_sockets)]
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -58,7 +61,11 @@ def filter_for(tree: Tree) -> bytes:
     if tree.watches_reads:
         stops.append(file_calls.READS)
     if tree.restored:
-        stops += [cpu_time.STOPS, dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS)]
+        stops += [
+            cpu_time.stops(tree),
+            processors.STOPS,
+            dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS),
+        ]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
     stops.append(dict.fromkeys([*_STATS, "getdents64"], ALWAYS))
@@ -102,6 +109,10 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         return None
     if name in remapping.CALLS:
         return remapping.on_call(task, registers)
+    if name in timers.STOPS:
+        timers.on_setting(task, arguments)
+    elif tree.restored and seccomp.holds(processors.STOPS.get(name, ()), arguments):
+        processors.on_call(tree, task, name, registers)
     paths = named_paths(tree.view, task, name, arguments)
     if any(tree.is_hidden(path.host) for path in paths):
         registers.number, registers.result = -1, -errno.ENOENT
@@ -116,6 +127,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
             return task.set_registers(registers)
     if name == "bind" and paths and tree.setup.temporary and is_within(paths[0].host, tree.setup.temporary):
         _bind_at_home(tree, paths[0])
+    if name == "execve" and tree.restored:
+        lost_programs.before_exec(tree, task, paths[0])
     for event in file_calls.events(tree, task, name, arguments, paths):
         tree.tell(event, task)
     if name == "getdents64" and listings.answer(tree, task, registers):

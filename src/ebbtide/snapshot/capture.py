@@ -7,7 +7,6 @@ import os
 import resource
 import signal
 import struct
-import time
 from contextlib import ExitStack, suppress
 
 import msgspec
@@ -30,6 +29,7 @@ from ebbtide.snapshot import (
     sample,
     stub,
     table,
+    timers,
     vdso,
 )
 from ebbtide.snapshot.buffer import Buffer, Memory
@@ -41,7 +41,6 @@ from ebbtide.snapshot.head import (
     Mapping,
     Named,
     Nameless,
-    PosixTimer,
     Process,
     RegularFile,
     Source,
@@ -53,7 +52,7 @@ from ebbtide.snapshot.image import PAGE_BYTES, Image, Numbers
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.save_descriptors import DescriptorReader
 from ebbtide.snapshot.sources import Sources
-from ebbtide.snapshot.stub import ANSWER, DATA_AT, Call
+from ebbtide.snapshot.stub import ANSWER, Call
 from ebbtide.snapshot.table import Prctl, Refusal
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.write_watch import CAN_SCAN, WriteWatch, has_huge_pages
@@ -61,7 +60,6 @@ from ebbtide.snapshot.write_watch import CAN_SCAN, WriteWatch, has_huge_pages
 # Fields of /proc/PID/stat, as proc(5) numbers them. The heap's start stands in for its end, which only `brk` tells.
 _LAYOUT_FIELDS, _HEAP_END = (26, 27, 45, 46, 47, 47, 28, 48, 49, 50, 51), 5
 _EXIT_STATUS_FIELD = 52
-_SIGEV_NONE = 1
 _MOST_READINGS = 50
 _LARGEST_SEARCH_BYTES = 4 << 30
 WORTH_WATCHING_BYTES = 2 << 20
@@ -95,6 +93,7 @@ class Capture:
             inherited_limits=tree.inherited_limits,
             vdso=vdso.code(),
             main=0,
+            marks_its_readings=tree.marks_its_readings,
             repeated_calls=sorted(tree.repeated_calls),
             aliases={os.fsencode(alias): os.fsencode(inside) for alias, inside in list(tree.view.aliases.items())},
         )
@@ -227,19 +226,19 @@ class Capture:
         tasks = tree.threads(pid)
         if (cwd := tree.view.read_proc_link(f"/proc/{pid}/cwd")).endswith(procfs.DELETED):
             raise Unsavable(cwd, Refusal.DELETED_FOLDER)
-        parent, stat = int(status["PPid"]), procfs.stat(pid)
+        parent, stat, ended = int(status["PPid"]), procfs.stat(pid), self._ended_children(tasks)
         return Process(
             id=self._inner_id(pid),
             parent=self._inner_id(parent) if parent in tree.tasks else 0,
             leads_session=self._leads(pid, parent, "NSsid"),
             leads_group=self._leads(pid, parent, "NSpgid"),
-            ended_children=self._ended_children(tasks),
+            ended_children=list(ended.values()),
             cwd=os.fsencode(cwd),
             program=os.fsencode(tree.view.read_proc_link(f"/proc/{pid}/exe").removesuffix(procfs.DELETED)),
             umask=int(status["Umask"], 8),
             limits=limits.of(pid),
             cpu_ns=cpu_time.used_ns(pid) + leader.process.earlier_cpu_ns,
-            children_cpu_ns=leader.process.earlier_children_cpu_ns,
+            children_cpu_ns=leader.process.earlier_children_cpu_ns + sum(map(cpu_time.of_ended_ns, ended)),
             auxv=procfs.read_bytes(f"/proc/{pid}/auxv"),
             layout=[int(stat[field]) for field in _LAYOUT_FIELDS],
             threads=[self._thread(task) for task in tasks],
@@ -253,8 +252,8 @@ class Capture:
             raise Unsavable(cause=Refusal.PROCESS_GROUP)
         return own == pid
 
-    def _ended_children(self, tasks: list[Task]) -> list[EndedChild]:
-        found = []
+    def _ended_children(self, tasks: list[Task]) -> dict[int, EndedChild]:
+        found = {}
         for task in tasks:
             for child in map(int, procfs.read(f"/proc/{task.pid}/task/{task.tid}/children").split()):
                 if child not in self._tree.tasks:
@@ -262,7 +261,8 @@ class Capture:
                     if not self._statuses[child]["State"].startswith("Z"):
                         raise Unsavable("it is not traced", Refusal.CLONE_FLAGS)
                     leads = (self._leads(child, task.pid, field) for field in ("NSsid", "NSpgid"))
-                    found.append(EndedChild(self._inner_id(child), int(procfs.stat(child)[_EXIT_STATUS_FIELD]), *leads))
+                    status = int(procfs.stat(child)[_EXIT_STATUS_FIELD])
+                    found[child] = EndedChild(self._inner_id(child), status, *leads)
         return found
 
     def _thread(self, task: Task) -> Thread:
@@ -325,27 +325,17 @@ class Capture:
 
         before = pending()
         for _ in range(_MOST_READINGS):
-            timers = stub.ask_all(leader, [("getitimer", which, ANSWER) for which in range(3)])
-            process.interval_timers = [timer.written[:32] for timer in timers]
-            process.timers = {timer.id: self._timer(leader, timer) for timer in procfs.timers(leader.tid)}
+            answers = stub.ask_all(leader, [("getitimer", which, ANSWER) for which in range(3)])
+            process.interval_timers = [answer.written[:32] for answer in answers]
+            process.timers = {timer.id: timers.save(self._tree, leader, timer) for timer in procfs.timers(leader.tid)}
             if before == (before := pending()):
                 break
         else:
             raise Unsavable("signals keep arriving", Refusal.BUSY)
         receivers: list[Process | Thread] = [process, *process.threads]
         for receiver, signals in zip(receivers, before, strict=True):
-            receiver.pending_signals = [plain_ids.with_sender(info, self._tree.inner_id) for info in signals]
-
-    def _timer(self, leader: Task, timer: procfs.Timer) -> PosixTimer:
-        if timer.clock not in (time.CLOCK_REALTIME, clocks.MONOTONIC, clocks.BOOT):
-            raise Unsavable(f"it is on clock {timer.clock}", Refusal.TIMER)
-        if timer.thread and timer.thread not in self._tree.tasks:
-            raise Unsavable("its thread has ended", Refusal.TIMER)
-        how = plain_ids.SIGEV_THREAD_ID if timer.thread else _SIGEV_NONE if timer.how == "none" else 0
-        event = plain_ids.SIGNAL_EVENT.pack(
-            timer.value, timer.signal, how, timer.thread and self._inner_id(timer.thread)
-        )
-        return PosixTimer(timer.clock, event, stub.ask(leader, 32, "timer_gettime", timer.id, DATA_AT))
+            kept = (info for info in signals if not timers.is_sent_again(info, process.timers))
+            receiver.pending_signals = [plain_ids.with_sender(info, self._tree.inner_id) for info in kept]
 
     def _memory(self, pid: int, process: Process) -> None:
         areas = self._areas(pid)

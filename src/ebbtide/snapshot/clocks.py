@@ -34,6 +34,11 @@ def timespec(nanoseconds: int) -> bytes:
     return struct.pack("2q", *divmod(nanoseconds, 10**9))
 
 
+def nanoseconds(packed: bytes) -> int:
+    seconds, rest = struct.unpack("2q", packed)
+    return int(seconds * 10**9 + rest)
+
+
 def rearmed(timer: bytes) -> bytes:
     """An interval and the time left. A periodic timer reads as run out until the program has taken its last tick."""
     interval, left = timer[:16], timer[16:]

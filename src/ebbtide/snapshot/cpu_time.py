@@ -20,8 +20,9 @@ from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import Registers
 
 NOT_FROM_THE_STUB = Test(2, [x86_64.STUB_MARK], negated=True)
-# Linux's other names for the caller's own clocks. Ebbtide's meters use them, and need no correction.
-_UNCORRECTED_CLOCKS = 0xFFFFFFFE, 0xFFFFFFFA
+# Linux's other names for the caller's own clocks. The C library gives out only the process's. The message library reads
+# the thread's and needs no correction, and in older images a Python job's hooks read the process's.
+_OWN_THREAD, _OWN_PROCESS = 0xFFFFFFFE, 0xFFFFFFFA
 # The first argument that asks for the process's time, the one for the thread's, and the nanoseconds in a unit.
 _READINGS = {
     "clock_gettime": (time.CLOCK_PROCESS_CPUTIME_ID, time.CLOCK_THREAD_CPUTIME_ID, 1),
@@ -30,21 +31,32 @@ _READINGS = {
 STOPS: dict[str, When] = {
     "clock_gettime": [
         [Test(0, _READINGS["clock_gettime"][:2]), NOT_FROM_THE_STUB],
-        [has_any(0, 1 << 31), Test(0, _UNCORRECTED_CLOCKS, negated=True)],  # that of a given process or thread
+        [has_any(0, 1 << 31), Test(0, [_OWN_THREAD], negated=True)],  # that of a given process or thread
     ],
     "getrusage": [[NOT_FROM_THE_STUB], [Test(0, [resource.RUSAGE_CHILDREN & 0xFFFFFFFF])]],
     "times": ALWAYS,
 }
 _OF_A_THREAD = 4  # in the id of a CPU clock
+_TIME_FIELDS = 14, 15, 16, 17  # of /proc/PID/stat
 _TICK_NS = 10**9 // os.sysconf("SC_CLK_TCK")
 _POLLS, _POLLS_WITHIN_NS = 100, 100 * 10**6  # so many readings within this much CPU time count as polling
 _STOP_WITHIN_S = 0.05
+
+
+def stops(tree: Tree) -> dict[str, When]:
+    spared = [] if tree.marks_its_readings else [Test(0, [_OWN_PROCESS], negated=True)]
+    return STOPS | {"clock_gettime": [[*tests, *spared] for tests in STOPS["clock_gettime"]]}
 
 
 def used_ns(pid: int) -> int:
     """By a process on this host."""
     syscall("clock_gettime", ~pid << 3 | 2, used := (ctypes.c_long * 2)())
     return int(used[0] * 10**9 + used[1])
+
+
+def of_ended_ns(pid: int) -> int:
+    """What a process that has not been waited for has used, with its own children."""
+    return sum(int(procfs.stat(pid)[field]) for field in _TIME_FIELDS) * _TICK_NS
 
 
 def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> None:

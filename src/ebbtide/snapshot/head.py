@@ -67,6 +67,7 @@ class NamelessFile(Struct):
     parts: dict[int, Span] = {}  # by their offsets in the file
     inode: tuple[int, int] | None = None  # as the rank knows it
     attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
+    may_be_sealed: bool = False
 
 
 class HomeEntry(Struct, array_like=True):
@@ -128,6 +129,7 @@ class TimerFd(Struct, tag="timerfd"):
     clock: int
     left: bytes  # an itimerspec
     ticks: int
+    is_for_a_time_of_day: bool = False  # which `left` then holds
 
 
 class SignalFd(Struct, tag="signalfd"):
@@ -212,6 +214,7 @@ class PosixTimer(Struct):
     clock: int
     event: bytes  # a sigevent
     left: bytes  # an itimerspec
+    due_ns: int | None = None  # on its clock, if it was set for a time of day or has a signal waiting; see `timers`
 
 
 class EndedChild(Struct):
@@ -280,6 +283,7 @@ class Head(Struct, kw_only=True):
     stored_inodes: list[tuple[int, int]] = []  # for each of `stored`; see `identities`
     seen_inodes: dict[bytes, tuple[int, int]] = {}  # of the files that it has asked about
     retired_inodes: list[tuple[int, int]] = []  # which no file may get
+    marks_its_readings: bool = False  # of its processor clock; see `cpu_time`
 
     @property
     def main_process(self) -> Process:

@@ -1,7 +1,8 @@
 """Finds out whether another rank of the job holds a deleted file or a named pipe, on this host.
 
 Other jobs' ranks are not searched: a host may have a thousand, and the job would stand still meanwhile. A job's workers
-know nothing of each other's processes, so each tracer's thread is named after its job.
+know nothing of each other's processes, so each tracer's thread is named after its job. Only for a file outside the
+rank's folders, which anyone may have opened, are all the processes searched.
 """
 
 import functools
@@ -19,7 +20,7 @@ from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.ptrace import syscall
 from ebbtide.snapshot.table import Prctl
 
-_TRACER = re.compile(rb"\nTracerPid:\s+([1-9]\d*)")
+_TRACER = re.compile(rb"\nTracerPid:\s+(\d+)")
 
 
 def name_tracer(job: str) -> None:
@@ -30,11 +31,11 @@ def name_tracer(job: str) -> None:
 class Holders:
     """What the job's processes hold. A tracer reads it once for a capture, as a rank may hold many deleted files."""
 
-    def __init__(self) -> None:
+    def __init__(self, of_the_whole_host: bool) -> None:
         self._others: set[int] = set()  # the processes of other tracers
         self._maps: dict[int, str] = {}
         self._descriptors = defaultdict[Inode, list[tuple[int, int]]](list)
-        for pid, tracer in _jobs_processes():
+        for pid, tracer in _processes(of_the_whole_host):
             if tracer != threading.get_native_id():
                 self._others.add(pid)
             with suppress(OSError):  # it is another user's, or has ended
@@ -56,7 +57,7 @@ class Holders:
         return any(pid in self._others for pid, _ in holds) and any(writes for _, writes in holds)
 
 
-def _jobs_processes() -> Iterator[tuple[int, int]]:
+def _processes(of_the_whole_host: bool) -> Iterator[tuple[int, int]]:
     """Each with its tracer. The calling thread must be one of the job's tracers."""
     own_name = procfs.read("/proc/thread-self/comm")
 
@@ -68,5 +69,6 @@ def _jobs_processes() -> Iterator[tuple[int, int]]:
 
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError):  # it has ended
-            if (found := _TRACER.search(procfs.read_bytes(f"/proc/{pid}/status"))) and may_be_the_jobs(int(found[1])):
-                yield int(pid), int(found[1])
+            tracer = int(found[1]) if (found := _TRACER.search(procfs.read_bytes(f"/proc/{pid}/status"))) else 0
+            if int(pid) != os.getpid() and (of_the_whole_host or (tracer and may_be_the_jobs(tracer))):
+                yield int(pid), tracer

@@ -39,6 +39,10 @@ class OwnKills:
         """Whether such signals have arrived, and the rank has sent every one of its own accord."""
         return self._has_own and not self._has_foreign
 
+    def on_limit(self, pid: int) -> None:
+        """The process is about to be killed for passing a limit that the rank has set."""
+        self._sent[pid, signal.SIGKILL] += 1
+
     def on_call(
         self,
         task: Task,

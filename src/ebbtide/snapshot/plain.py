@@ -4,24 +4,36 @@ Paths are translated from the start. Ids and clocks are the host's own until the
 The ids are left to `plain_ids`.
 """
 
+import errno
+import itertools
 import os
+import re
+import socket
+import struct
+from contextlib import suppress
 
-from ebbtide.snapshot import clocks, cpu_time, plain_ids, procfs, stub, vdso
+from ebbtide.snapshot import clocks, cpu_time, plain_ids, procfs, seccomp, stub, vdso
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.image import PAGE_BYTES
-from ebbtide.snapshot.path_calls import PATH_CALLS, UNIX_FAMILY, NamedPath, open_flags
+from ebbtide.snapshot.path_calls import PATH_CALLS, UNIX_FAMILY, NamedPath, named_paths, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.setup import HOME
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.view import AT_CWD
 from ebbtide.snapshot.x86_64 import Registers
 
 _FUTEX_COMMAND, _FUTEX_REALTIME, _FUTEX_WAIT_BITSET = 0x7F, 0x100, 9
 _FUTEX_INHERITING = 6, 7, 8, 11, 12, 13  # their words hold the host's thread ids
 _ABSOLUTE = 1
+_INTERPRETER = re.compile(rb"#![ \t]*([^ \t\n\0]+)[ \t]*([^\n\0]*)")
+_SCRIPT_LINE_BYTES, _MOST_INTERPRETERS = 255, 5
 
 FROM_THE_START: dict[str, When] = dict.fromkeys([*PATH_CALLS, "getcwd"], ALWAYS)
+_SENDS = "sendto", "sendmsg"  # they stop in a process that has a Unix socket for datagrams, which may be sent to a path
+_FOR_DATAGRAMS: When = [[Test(0, [socket.AF_UNIX]), Test(1, [socket.SOCK_DGRAM], 0xF)]]
+FROM_THE_START |= {"socket": _FOR_DATAGRAMS, "socketpair": _FOR_DATAGRAMS}
 FROM_THE_START["futex"] = [[Test(1, _FUTEX_INHERITING, _FUTEX_COMMAND)]]
 ONCE_RESTORED: dict[str, When] = {
     "futex": [[Test(1, [_FUTEX_WAIT_BITSET], _FUTEX_COMMAND | _FUTEX_REALTIME), has_any(3, 0xFFFFFFFF)]],
@@ -38,9 +50,11 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers, paths: list
     if paths:
         _translate_paths(tree, task, name, registers, paths)
     elif name == "getcwd":
-        cwd = os.fsencode(tree.view.read_proc_link(f"/proc/{task.tid}/cwd")) + b"\0"
-        if len(cwd) <= arguments[1]:
-            _answer(task, arguments[0], cwd)
+        _answer_getcwd(task, tree.view.read_proc_link(f"/proc/{task.tid}/cwd"), *arguments[:2])
+    elif name in ("socket", "socketpair"):
+        seccomp.stop_from_now_on(task, registers, _SENDS)
+    elif name in _SENDS:
+        _translate_receiver(tree, task, name, registers)
     elif name == "clock_gettime" and (offset_ns := tree.offsets.of(as_int(arguments[0]))):
         task.if_it_succeeds(lambda _: cpu_time.add(task, arguments[1], offset_ns))
     elif (name == "futex" and arguments[1] & _FUTEX_COMMAND in _FUTEX_INHERITING) or (
@@ -105,7 +119,65 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
     is_opened = tree.restored and open_flags(name, arguments) is not None
     if is_opened and (copy := plain_ids.translated_copy(tree, task, first.host)):
         on_host[first.argument] = copy
-    rewrite_paths(tree, task, name, registers, paths, on_host)
+    if name != "execve" or not _start_interpreter(tree, task, registers, first):
+        rewrite_paths(tree, task, name, registers, paths, on_host)
+
+
+def _start_interpreter(tree: Tree, task: Task, registers: Registers, script: NamedPath) -> bool:
+    """Does the kernel's work for a script whose interpreter the kernel would not find. False for any other program."""
+    program, words, needs_namespaces = script.host, [os.fsencode(script.text)], False
+    for _ in range(_MOST_INTERPRETERS):
+        if not (line := _INTERPRETER.match(_first_bytes(program))):
+            break
+        words[:0] = filter(None, [line[1], line[2].rstrip(b" \t")])
+        program, differs, *_ = tree.view.resolve(task, AT_CWD, os.fsdecode(line[1]), True)
+        needs_namespaces |= differs
+    if not needs_namespaces:
+        return False
+    given, argv = list[int](), registers.arguments[1]
+    while argv and (pointer := task.read_words(argv + 8 * len(given), 1)[0]):
+        given.append(pointer)
+    texts, count = b"\0".join([*words, b""]), len(words) + len(given[1:]) + 1
+    at = registers.below_stack(8 * count + len(texts)) & -8
+    added = itertools.accumulate((len(word) + 1 for word in words[:-1]), initial=at + 8 * count)
+    task.write_anywhere(at, struct.pack(f"{count}q", *added, *given[1:], 0) + texts)
+    task.change_arguments(registers, {1: at})
+    tree.replace_arguments(task, registers, {0: os.fsencode(program) + b"\0"})
+    return True
+
+
+def _first_bytes(program: str) -> bytes:
+    if os.path.isfile(program) and os.access(program, os.X_OK):
+        with suppress(PermissionError), open(program, "rb", buffering=0) as file:
+            return file.read(_SCRIPT_LINE_BYTES)
+    return b""
+
+
+def _translate_receiver(tree: Tree, task: Task, name: str, registers: Registers) -> None:
+    arguments = registers.arguments
+    address, size = arguments[4:] if name == "sendto" else task.read_words(arguments[1], 2)
+    receivers = named_paths(tree.view, task, "connect", (0, address, size)) if address else []
+    for path in (each.host for each in receivers if each.needs_namespaces):
+        on_host = UNIX_FAMILY + (socket_address(tree, path) if tree.view.at_home(path) else os.fsencode(path))
+        tree.replace_arguments(task, registers, {4: on_host})
+        if name == "sendto":
+            task.change_arguments(registers, {5: len(on_host)})
+        else:
+            message = struct.pack("2q", task.scratch, len(on_host)) + task.read(arguments[1] + 16, 40)
+            tree.replace_arguments(task, registers, {4: on_host, 1: message})
+
+
+def _answer_getcwd(task: Task, cwd: str, address: int, room: int) -> None:
+    """The kernel judges the room by this host's path."""
+
+    def replace(after: Registers) -> None:
+        if after.result > 0 or after.result == -errno.ERANGE:
+            text, kernels_size, after.result = os.fsencode(cwd) + b"\0", after.result, -errno.ERANGE
+            if len(text) <= room % (1 << 64):
+                task.write(address, text.ljust(kernels_size, b"\0"))
+                after.result = len(text)
+
+    task.at_return.append(replace)
 
 
 def rewrite_paths(
@@ -141,7 +213,7 @@ def _deadline(task: Task, name: str, arguments: tuple[int, ...]) -> tuple[int, i
             return 2, first
         case "timerfd_settime":
             return 2, int(procfs.fields(f"/proc/{task.tid}/fdinfo/{first}").get("clockid", 0))
-        case "timer_settime":
+        case "timer_settime" if arguments[1] & _ABSOLUTE:
             return 2, next((timer.clock for timer in procfs.timers(task.pid) if timer.id == first), 0)
     return None
 

@@ -15,6 +15,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 from msgspec import Struct
 
@@ -144,8 +145,11 @@ class ProcessNotes(Struct):
     """What the tracer knows of a process, and the kernel does not. Its threads share this."""
 
     program: str = ""  # what a restored one runs, where the kernel shows only the empty program
+    lost_program: int | None = None  # the tracer's descriptor for it; see `lost_programs`
+    program_copy: Path | None = None  # that it is about to execute
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
     vdso_at: int = 0
+    absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
@@ -154,9 +158,12 @@ class ProcessNotes(Struct):
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
 
     def forked(self) -> "ProcessNotes":
-        return ProcessNotes(self.program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
+        return ProcessNotes(self.program, self.lost_program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
 
     def on_exec(self) -> None:
+        if self.program_copy:
+            self.program_copy.unlink(missing_ok=True)
+        self.lost_program = self.program_copy = None
         self.program, self.vdso_at, self.asks_aloud, self.map_origins = "", 0, False, {}
 
     def on_end(self) -> None:

@@ -19,6 +19,7 @@ from ebbtide.snapshot import (
     home,
     known_files,
     limits,
+    lost_programs,
     map_origins,
     plain_ids,
     printing,
@@ -26,6 +27,7 @@ from ebbtide.snapshot import (
     restorable,
     sockets,
     stub,
+    timers,
     x86_64,
 )
 from ebbtide.snapshot.errors import Unfit
@@ -125,6 +127,9 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.has_own_ids, tree.id_share = tree.plain, range(*head.id_share)
     tree.timed_sockets = sockets.with_timeouts(head)
+    tree.marks_its_readings = head.marks_its_readings
+    if any(lost_programs.source(process, stand_ins) for process in head.processes):
+        tree.restored_stops.append("execve")
     tree.tick_offset = head.ticks - syscall("times")
     if tree.plain and any(isinstance(file.state, SignalFd) for file in head.open_files):
         tree.restored_stops += plain_ids.WITH_A_SIGNALFD
@@ -242,7 +247,7 @@ def _timers(tree: Tree, leader: Task, process: Process) -> None:
         if timer := process.timers.get(number):
             event = plain_ids.translate_event(tree, timer.event) if tree.plain else timer.event
             stub.call(leader, "timer_create", timer.clock, event, stub.DATA_AT)
-            stub.call(leader, "timer_settime", number, 0, timer.left, 0)
+            timers.arm(tree, leader, number, timer)
         else:
             leader.call("timer_create", clocks.MONOTONIC, 0, stub.DATA_AT)
             leader.call("timer_delete", number)

@@ -17,8 +17,7 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from ebbtide.base import linux
-from ebbtide.snapshot import pages, plain, procfs, restorable, sockets, stub, x86_64
+from ebbtide.snapshot import lost_programs, pages, plain, procfs, restorable, sockets, stub, x86_64
 from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import (
@@ -55,6 +54,7 @@ _LONGEST_ADDRESS = 107
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
+_MFD_CLOEXEC, _MFD_ALLOW_SEALING = 1, 2
 _LOCKING_TRIES = 200
 
 
@@ -79,8 +79,10 @@ class OpenFiles:
         self._uses = defaultdict[Hashable, dict[int, list[Call]]](lambda: defaultdict(list))
         self._spare: dict[int, list[int]] = {}
         self._filled_epolls: set[int] = set()
+        self._lost_programs = defaultdict[Hashable, list[Task]](list)
         for process in head.processes:
             self._plan(process)
+            self._lost_programs[lost_programs.source(process, stand_ins)].append(leaders[process.id])
 
     def _plan(self, process: Process) -> None:
         used = {each.number for each in process.descriptors}
@@ -102,7 +104,9 @@ class OpenFiles:
         for process, (channel, _) in self._spare.items():
             if channel != CHANNEL:
                 stub.run(self._leaders[process], [("dup2", CHANNEL, channel), ("close", CHANNEL)])
-        related = defaultdict[Hashable, dict[Hashable, OpenFile]](dict)
+        related = defaultdict[Hashable, dict[Hashable, OpenFile]](
+            dict, {each: {} for each in self._lost_programs if each}
+        )
         for index, file in enumerate(self._head.open_files):
             related[_whole(file) or index][index] = file
         for key in self._uses:
@@ -114,6 +118,10 @@ class OpenFiles:
         for whole, files in related.items():
             with self._stack:
                 parts = self._make_whole(whole, files.values(), contents)
+                if whole in self._lost_programs:
+                    self._tree.kept_open.callback(os.close, kept := os.dup(parts[whole]))
+                    for task in self._lost_programs[whole]:
+                        task.process.lost_program = kept
                 for key, file in files.items():
                     self._send_file(key, file, parts)
         self._courier.flush()
@@ -184,7 +192,7 @@ class OpenFiles:
     def _open_nameless(self, nameless: NamelessFile) -> int:
         view = self._tree.view
         if not nameless.folder:
-            return linux.memfd_create("restored")
+            return syscall("memfd_create", b"restored", _MFD_CLOEXEC | _MFD_ALLOW_SEALING * nameless.may_be_sealed)
         if nameless.may_get_name:  # so it must be on the same file system
             folder = Path(view.outside(os.fsdecode(nameless.folder)))
             with suppress(OSError):
@@ -290,8 +298,8 @@ def _set_state(made: int, file: OpenFile) -> None:
                 return None
         case EventFd(count):
             os.write(made, struct.pack("Q", count))
-        case TimerFd(_, left, ticks):
-            syscall("timerfd_settime", made, 0, left, 0)
+        case TimerFd(_, left, ticks, is_absolute):
+            syscall("timerfd_settime", made, is_absolute, left, 0)
             if ticks:
                 fcntl.ioctl(made, _TFD_IOC_SET_TICKS, struct.pack("Q", ticks))
     fcntl.fcntl(made, fcntl.F_SETFL, file.flags & ~os.O_DIRECT)

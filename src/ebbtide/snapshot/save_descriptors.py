@@ -10,11 +10,12 @@ import select
 import stat
 import struct
 import termios
+import time
 from collections import defaultdict
 from contextlib import ExitStack
 from itertools import chain
 
-from ebbtide.snapshot import clocks, map_origins, procfs, sockets, stub, x86_64
+from ebbtide.snapshot import clocks, map_origins, procfs, sockets, stub, timers, x86_64
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.head import (
     Descriptor,
@@ -25,6 +26,7 @@ from ebbtide.snapshot.head import (
     Head,
     Lock,
     Named,
+    Nameless,
     OpenFile,
     Pipe,
     PipeEnd,
@@ -39,8 +41,9 @@ from ebbtide.snapshot.table import DEVICES, DescriptorKind, Refusal
 from ebbtide.snapshot.tree import Tree
 
 F_SETPIPE_SZ, _F_GETPIPE_SZ, _F_GET_SEALS = 1031, 1032, 1034
-_SEALS_ON_CONTENTS = 0x1E
+_NO_MORE_SEALS, _SEALS_ON_CONTENTS = 1, 0x1E
 _TFD_CANCEL_ON_SET = 2
+_MOST_READINGS = 5
 _ONE_END = {os.O_RDONLY}, {os.O_WRONLY}
 _LOCK = re.compile(r"^lock:\s+\d+: (\w+) +\w+ +(\w+) +\S+ \S+ (\d+) (\w+)", re.M)
 _WATCHED = re.compile(r"tfd: +(\d+) events: +(\w+) data: +(\w+)")
@@ -160,9 +163,14 @@ class DescriptorReader:
                 raise held.refusal(Refusal.LISTING)
             case kind if kind not in (stat.S_IFREG, stat.S_IFDIR):
                 raise held.refusal(Refusal.DESCRIPTOR, f"the socket or link {held.name}")
-        if held.name.startswith("/memfd:") and held.task.call("fcntl", held.number, _F_GET_SEALS) & _SEALS_ON_CONTENTS:
+        seals = (
+            held.task.call("fcntl", held.number, _F_GET_SEALS) if held.name.startswith("/memfd:") else _NO_MORE_SEALS
+        )
+        if seals & _SEALS_ON_CONTENTS:
             raise held.refusal(Refusal.DESCRIPTOR, "a memfd with seals")
-        return RegularFile(self._sources.of_descriptor(held.link, held.name, held.status, held.flags), held.position)
+        if isinstance(source := self._sources.of_descriptor(held.link, held.name, held.status, held.flags), Nameless):
+            self._head.nameless[source.index].may_be_sealed = not seals & _NO_MORE_SEALS
+        return RegularFile(source, held.position)
 
 
 def _find_duplicates(alike: list[_Held]) -> None:
@@ -247,5 +255,12 @@ def _eventfd(held: _Held) -> EventFd:
 def _timerfd(held: _Held) -> TimerFd:
     if int(held.field("settime flags"), 8) & _TFD_CANCEL_ON_SET:
         raise held.refusal(Refusal.TIMER, "a timerfd that watches for changes of the time of day")
-    left = struct.pack("4q", *map(int, re.findall(r"\d+", held.field("it_interval") + held.field("it_value"))))
-    return TimerFd(int(held.field("clockid")), clocks.rearmed(left), int(held.field("ticks")))
+    for _ in range(_MOST_READINGS):  # the kernel counts the ticks since the first unread one only when it is asked
+        before, left = held.field("ticks"), stub.ask(held.task, 32, "timerfd_gettime", held.number, stub.DATA_AT)
+        held.info, now_ns = procfs.read(f"/proc/{held.task.tid}/fdinfo/{held.number}"), time.time_ns()
+        if held.field("ticks") == before:
+            break
+    clock, ticks = int(held.field("clockid")), int(held.field("ticks"))
+    if clock == time.CLOCK_REALTIME and int(held.field("settime flags"), 8) & timers.ABSOLUTE and any(left[16:]):
+        return TimerFd(clock, left[:16] + clocks.timespec(now_ns + clocks.nanoseconds(left[16:])), ticks, True)
+    return TimerFd(clock, clocks.rearmed(left) if ticks else left, ticks)

@@ -12,7 +12,7 @@ import os
 import re
 import stat
 from contextlib import suppress
-from functools import cached_property
+from functools import cache
 
 import numpy as np
 
@@ -48,10 +48,7 @@ class Sources:
         self._nameless: dict[Inode, Nameless] = {}
         self._saved_from: dict[Inode, int] = {}  # the offset from which a deleted file is saved to its end
         self._searched: set[Inode] = set()
-
-    @cached_property
-    def _holders(self) -> Holders:
-        return Holders()
+        self._holders = cache(Holders)
 
     def of_descriptor(self, link: str, name: str, status: os.stat_result, flags: int) -> Named | Stored | Nameless:
         inode, writes = procfs.inode(status), bool(flags & (os.O_WRONLY | os.O_RDWR))
@@ -68,7 +65,7 @@ class Sources:
             return named
         if stat.S_ISDIR(status.st_mode):
             raise Unsavable(name, Refusal.DELETED_FOLDER)
-        source = self._without_name(name, inode, writes, is_open=True)
+        source = self._without_name(name, inode, writes, status)
         if not (file := self._head.nameless[source.index]).attributes:
             file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
             had_name = inode in (one.inode for one in self._tree.removals.values())
@@ -82,7 +79,7 @@ class Sources:
         """Its path, unless that has been removed."""
         view, path = self._tree.view, self._path(name, inode)
         is_private = view.at_home(view.from_kernel(name))
-        if not is_private and ((path and not view.mount_of(path)) or self._holders.share(inode)):
+        if not is_private and ((path and not view.mount_of(path)) or self._holders(False).share(inode)):
             raise Unsavable(f"others may use the named pipe {view.inside(name)}", Refusal.DESCRIPTOR)
         return os.fsencode(view.inside(path or ""))
 
@@ -108,6 +105,7 @@ class Sources:
     def forget_other_removals(self) -> None:
         """Once the whole rank has been read, it is known which removed files it still holds."""
         self._tree.removals = {path: one for path, one in self._tree.removals.items() if one.inode in self._nameless}
+        self._tree.unshared = {one for one in self._tree.unshared if one[0] in self._nameless}
 
     def _save_through_mapping(self, pid: int, area: Area, file: NamelessFile) -> None:
         """From the mapping's start to the file's end, since `mremap` can make the mapping longer."""
@@ -228,15 +226,18 @@ class Sources:
                 self._head.inputs.append(KnownFile(os.fsencode(path), version, sha256))
         return Named(os.fsencode(self._tree.view.inside(path)))
 
-    def _without_name(self, name: str, inode: Inode, writes: bool, is_open: bool = False) -> Nameless:
+    def _without_name(self, name: str, inode: Inode, writes: bool, if_open: os.stat_result | None = None) -> Nameless:
         if inode not in self._nameless:
             view, path = self._tree.view, self._tree.view.from_kernel(name)
             removal = self._removal(path, inode)
             is_own = _NEVER_NAMED.search(name) or (removal and removal.is_own)
-            is_upgraded = not (writes or is_open or removal or view.mount_of(path))  # a library, too many to search for
+            is_upgraded = not (writes or if_open or removal or view.mount_of(path))  # a library, too many to search for
             if name[0] == "/" and view.is_watched(path) and not is_own and not is_upgraded:
-                if self._holders.share(inode):
+                version = inode, if_open.st_ctime_ns if if_open else 0
+                if self._holders(not view.mount_of(path) and version not in self._tree.unshared).share(inode):
                     raise Unsavable(view.inside(path), Refusal.SHARED_DELETED_FILE)
+                if if_open and not view.mount_of(path):
+                    self._tree.unshared.add(version)
                 if (writes or view.mount_of(path)) and _file_system(path) not in _OF_ONE_HOST:
                     raise Unsavable(f"one on another host may hold {view.inside(path)}", Refusal.SHARED_DELETED_FILE)
                 if removal and writes:  # nobody can open it now, and the rank cannot open a namesake to write it unseen

@@ -16,7 +16,18 @@ from contextlib import suppress
 from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot import calls, enclosure, file_calls, holders, interrupted, plain, plain_ids, procfs, vdso
+from ebbtide.snapshot import (
+    calls,
+    enclosure,
+    file_calls,
+    holders,
+    interrupted,
+    plain,
+    plain_ids,
+    processors,
+    procfs,
+    vdso,
+)
 from ebbtide.snapshot.errors import RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
@@ -107,6 +118,7 @@ class Tracer:
             failure = self._cause(error)
             tree.fail(failure)
         self._end_everything()
+        tree.kept_open.close()
         remove_tree(tree.view.home)
         if not self.ended.done():
             self.ended.set_result(Ending(-signal.SIGKILL, tree.error))
@@ -175,6 +187,7 @@ class Tracer:
             elif tid == tree.init.tid:
                 tree.init.resume()
                 interrupted.interrupt_overdue(tree)
+                processors.enforce_limits(tree)
             else:
                 self._on_stop(tree.tasks.get(tid) or self._adopt(tid), status >> 16, status >> 8 & 255)
         except ProcessLookupError:

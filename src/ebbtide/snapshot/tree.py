@@ -6,8 +6,8 @@ import signal
 import threading
 import time
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
+from contextlib import ExitStack, suppress
 from typing import TypeVar
 
 from msgspec import Struct
@@ -80,6 +80,7 @@ class Tree:
         self.last_id = start - 1  # of the newest process or thread, as the rank knows it
         self.removals: dict[str, Removal] = {}  # of files that it may still hold, by the name that each had
         self.just_made: tuple[int, set[str]] = 0, set()  # a count of messages received, and the files made since then
+        self.unshared: set[tuple[Inode, int]] = set()  # removed files that no outsider held, with their `ctime`
         self.own_kills = OwnKills()
         self.maps_files_to_write = False
         self.last_marks: dict[Inode, int] = {}  # see `map_origins`
@@ -93,6 +94,9 @@ class Tree:
         self.offsets = Offsets()
         self.restored_stops: list[str] = []  # calls that must stop because of what its image held
         self.timed_sockets: list[int] = []  # the numbers of those in its image that have a timeout
+        self.marks_its_readings = True  # see `cpu_time`
+        self.limit_watch: threading.Timer | None = None  # see `processors`
+        self.kept_open = ExitStack()  # until the rank has gone
         self.tick_offset = 0  # for the result of `times`
         self.inner_ids: dict[int, int] = {}  # by the host's id, also of some that have ended; see `plain_ids`
         self.identities = Identities(self.view)

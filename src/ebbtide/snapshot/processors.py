@@ -1,0 +1,57 @@
+"""Keeps a restored rank to its worker's cores, and to the limit on processor time that it has begun to use up."""
+
+import os
+import resource
+import signal
+import threading
+from contextlib import suppress
+
+from ebbtide.snapshot import cpu_time
+from ebbtide.snapshot.ptrace import Task, as_int
+from ebbtide.snapshot.seccomp import Test, When, has_any
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import Registers
+
+_CPU_SET_BYTES, _LARGEST_SET_BYTES = 128, 1024
+_LOOK_EVERY_S = 0.2
+STOPS: dict[str, When] = {
+    # The message library moves its own thread among cores that the worker allows, with a whole `cpu_set_t`.
+    "sched_setaffinity": [[has_any(0, 0xFFFFFFFF)], [Test(1, [_CPU_SET_BYTES], negated=True)]],
+    "setrlimit": [[Test(0, [resource.RLIMIT_CPU])]],
+    "prlimit64": [[Test(1, [resource.RLIMIT_CPU])]],
+}
+
+
+def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
+    if name != "sched_setaffinity":
+        return task.if_it_succeeds(lambda _: enforce_limits(tree))
+    # OpenMP binds each new thread to one of the cores that it found at its start.
+    size = min(max(as_int(registers.arguments[1]), 0), _LARGEST_SET_BYTES)
+    wanted = int.from_bytes(task.read(registers.arguments[2], size), "little")
+    if wanted & ~(allowed := sum(1 << core for core in os.sched_getaffinity(0))):
+        at = registers.below_stack(size := (allowed.bit_length() + 63) // 64 * 8)
+        task.write_anywhere(at, (wanted & allowed or allowed).to_bytes(size, "little"))
+        task.change_arguments(registers, {1: size, 2: at})
+
+
+def enforce_limits(tree: Tree) -> None:
+    """Does as the kernel would, which counts only the time since the restore. The tracer calls it when it is woken."""
+    is_needed = False
+    for pid in tree.pids() if tree.restored else ():
+        with suppress(OSError):  # it has just ended
+            soft, hard = resource.prlimit(pid, resource.RLIMIT_CPU)
+            if soft < 0 or not (earlier_ns := tree.tasks[pid].process.earlier_cpu_ns):
+                continue
+            is_needed, used_s = True, 0 if tree.tasks[pid].held else (cpu_time.used_ns(pid) + earlier_ns) / 1e9
+            if 0 <= hard < used_s:
+                tree.own_kills.on_limit(pid)
+                os.kill(pid, signal.SIGKILL)
+            elif soft < used_s:
+                resource.prlimit(pid, resource.RLIMIT_CPU, (soft + 1, hard))
+                os.kill(pid, signal.SIGXCPU)
+    if tree.limit_watch:
+        tree.limit_watch.cancel()
+    if is_needed:
+        tree.limit_watch = threading.Timer(_LOOK_EVERY_S, tree.wake)
+        tree.limit_watch.daemon = True
+        tree.limit_watch.start()
