@@ -22,7 +22,7 @@ A lost wake-up and the undo journal's syncs were wrong guesses. So was waiting f
 | the same, with 16 of them busy on its core | | 20 s (one run) | 1.3-1.4 s |
 
 **What remains.** The search still reads the status of each process on the host, at about 50 µs each. A list of the job's ranks would spare that, but simulated machines share
-a disk and no such list. Another job that holds the file now goes unseen, as any process outside the job always has. The gap after a costly checkpoint still has no bound:
+a disk and no such list. Other holders are [sought only for files elsewhere](removed-file-is-parted-from-an-outsider.md). The gap after a costly checkpoint still has no bound:
 the cost here came at every checkpoint, so a bound would have hidden it, and would slow a job whose checkpoints are truly costly.
 
 **Test.** `test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job` in `tests/snapshot/test_file_events.py`.
