@@ -42,6 +42,7 @@ class OwnKills:
     def on_limit(self, pid: int) -> None:
         """The process is about to be killed for passing a limit that the rank has set."""
         self._sent[pid, signal.SIGKILL] += 1
+        self._aimed.setdefault(pid, set()).add(signal.SIGKILL)
 
     def on_call(
         self,

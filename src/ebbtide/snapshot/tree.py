@@ -6,8 +6,8 @@ import signal
 import threading
 import time
 from collections.abc import Callable
-from functools import partial
 from contextlib import ExitStack, suppress
+from functools import partial
 from typing import TypeVar
 
 from msgspec import Struct
