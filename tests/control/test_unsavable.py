@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.control.core import records
 from ebbtide.protocol.api import LimitsChange
 from tests.control.world import World
 
@@ -45,8 +46,11 @@ def test_a_refused_shutdown_leads_to_no_loss(world: World, job: str, steps: str)
             world.commands.suspend(world.now, world.key(), job)
             world.run(1)
         else:
+            world.store[records.CLOCK] = records.encode(records.ClockRecord(world.now))
             world.take_over()
-            world.core.tick(world.now)
+            world.silent |= world.agents.keys()
+            world.run(2)
+            world.silent.clear()
     world.run(30)
     assert (world.status(job).state, world.status(job).term) == ("suspending", 1)
     world.coordinator(job).unsavable = None

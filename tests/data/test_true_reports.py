@@ -4,6 +4,7 @@ import json
 import time
 from contextlib import nullcontext
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,7 +12,11 @@ import pytest
 import ebbtide
 from ebbtide.client import RefusedError, saved
 from ebbtide.client.errors import DamagedDataError
+from ebbtide.store.chunks import put_chunked
+from ebbtide.store.files import StoredFile
+from ebbtide.store.legacy.files import StoredFiles
 from tests.conftest import eventually, quick_cluster, run_command
+from tests.sim.tasks import MemoryBlobs
 
 
 class Field(ebbtide.Job):
@@ -72,6 +77,23 @@ def test_a_checkpoint_that_is_replaced_while_it_is_read_is_not_called_damaged(cl
         (path,) = client.save_files(job, tmp_path)
         assert delayed and int(path.read_text()) > 0
         client.cancel(job)
+
+
+def test_a_fetch_that_begins_again_leaves_no_file_of_the_earlier_checkpoint(monkeypatch, tmp_path):
+    blobs = MemoryBlobs()
+
+    def listing(*names):
+        return StoredFiles(
+            [StoredFile(name, 0, 1, 0, "", [put_chunked(blobs, f"jobs/j/{name}", [b"x"])]) for name in names], []
+        )
+
+    listings = iter([listing("a", "b"), listing("c")])
+    blobs.delete([key for key in blobs.objects if key.startswith("jobs/j/b")])
+    monkeypatch.setattr(saved, "objects_to_read", lambda *_: blobs)
+    monkeypatch.setattr(saved, "holding", lambda *_: nullcontext())
+    monkeypatch.setattr(saved.SavedData, "_checkpoint", lambda *_, **__: Mock())
+    monkeypatch.setattr(saved.SavedData, "_stored_files", lambda _: next(listings))
+    assert saved.SavedData(Mock(), "j").save_files(tmp_path) == list(tmp_path.iterdir()) == [tmp_path / "c"]
 
 
 def test_an_array_that_is_lost_with_the_last_manifest_is_called_lost(cluster):

@@ -224,4 +224,10 @@ def test_saves_that_follow_each_other_do_not_starve_a_succession():
         task.upload_s = 3.0
     stage.run(5)
     stage.resize(3, move_coordinator=True)
-    assert stage.run(30, until=lambda: stage.notes("succeeded"))
+    for _ in range(5):  # the controller takes a second to record each
+        stage.recording = False
+        stage.run(10, until=lambda: old.core.attempt.checkpointer.unrecorded.offer)
+        stage.run(1)
+        stage.recording = True
+        stage.run(10, until=lambda: not old.core.attempt.checkpointer.unrecorded.offer)
+    assert stage.notes("succeeded")

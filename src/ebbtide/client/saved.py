@@ -130,13 +130,19 @@ class SavedData:
         return sizes
 
     def save_files(self, folder: Path) -> list[Path]:
-        stored = self._stored_files()
+        stored, made = self._stored_files(), set[Path]()
         for _ in range(ATTEMPTS):
             unreadable: list[StoredFile] = []
+            wanted = {folder / one.name for file, parts in stored.with_parts() for one in (file, *parts)}
+            for path in made - wanted:  # an earlier try made it, from a checkpoint that the job has replaced
+                path.unlink(missing_ok=True)
+            saved: list[Path] = []
+            new = {path for path in wanted if not os.path.lexists(path)}
             try:
                 with holding(self._transport, self._newest):
-                    return self._save_files(stored, folder, unreadable)
+                    return self._save_files(stored, folder, saved, unreadable)
             except DamagedDataError:
+                made |= new.intersection(saved)
                 self._newest, former, stored = self._checkpoint(), stored, self._stored_files()
                 same = (file for file in unreadable if former.maps.get(file.name) == stored.maps.get(file.name))
                 if not unreadable or any(file in stored.files for file in same):  # or the job has replaced them
@@ -151,9 +157,11 @@ class SavedData:
         except DamagedError as error:
             raise DamagedDataError([f"the list of files: {error}"]) from None
 
-    def _save_files(self, stored: StoredFiles, folder: Path, unreadable: list[StoredFile]) -> list[Path]:
+    def _save_files(
+        self, stored: StoredFiles, folder: Path, saved: list[Path], unreadable: list[StoredFile]
+    ) -> list[Path]:
         reader = ChunkReader(objects_to_read(self._transport, self._newest))
-        saved, losses = [], list(stored.losses)
+        losses = list(stored.losses)
         in_the_way: OSError | None = None
         # Saving a file removes what looks like a dead writer's draft of it, so such names come last.
         in_order = sorted(stored.with_parts(), key=lambda one: len(one[0].name) * one[0].name.endswith(".partial"))
