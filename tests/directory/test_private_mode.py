@@ -1,5 +1,6 @@
 """Ranks with directories of their own: what works, what counts as needing another's file, and what follows then."""
 
+import fcntl
 import os
 from pathlib import Path
 
@@ -9,7 +10,8 @@ from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.first_makers import NOBODY, FirstMakers, Maker
 from ebbtide.directory.sharing import find_clash
 from ebbtide.directory.shipped import SHIPPED_AT
-from ebbtide.rank.intentions import IMPORT_FLAG
+from ebbtide.rank.intentions import IMPORT_FLAG, MODULE_MARK, NAMESPACE_MARK
+from ebbtide.snapshot.file_events import Lock, Read
 from tests.directory.rig import ANEW, Job
 
 
@@ -106,6 +108,90 @@ def test_an_import_needs_the_modules_that_other_ranks_write(job):
     job.ranks[0].write("generated.py", b"")
     job.ranks[1].list(flags=IMPORT_FLAG)
     assert job.clash() == "rank 1 needs 'generated.py', which rank 0 wrote"
+
+
+@pytest.mark.parametrize(
+    ("written", "mark", "needed"),
+    [
+        ("kernel.cpython-311-x86_64-linux-gnu.so", MODULE_MARK, True),
+        ("kernel/__init__.py", MODULE_MARK, True),
+        ("kernel/table.csv", NAMESPACE_MARK, True),
+        ("kernel/table.csv", MODULE_MARK, False),
+        ("kernels.py", MODULE_MARK, False),
+    ],
+)
+def test_an_import_needs_what_it_seeks_though_it_lists_nothing(job, written, mark, needed):
+    if "/" in written:
+        job.ranks[0].mkdir("kernel")
+    job.ranks[0].write(written, b"")
+    job.ranks[1].exists(f"{mark}kernel")
+    assert bool(job.clash()) == needed
+
+
+def test_a_rank_needs_each_link_that_it_passes(job):
+    for calls in job.ranks.values():
+        calls.symlink("input", "latest")
+    job.step()
+    job.ranks[1].files.before(passing := Read(f"{job.ranks[1].cwd}/latest", opened=False, passed=True))
+    job.step()
+    job.ranks[0].symlink("mesh", "draft")
+    job.ranks[0].rename("draft", "latest")
+    assert job.clash() is None
+    job.ranks[1].files.before(passing)
+    assert job.clash() == "rank 1 needs 'latest', which rank 0 wrote"
+
+
+def test_a_restore_does_not_order_a_programs_uses(tmp_path):
+    job = Job(tmp_path, "private", shipped={"field": b"0"}, has_steps=False)
+    job.ranks[1].read("field")
+    job.save()
+    job.restart()
+    job.ranks[0].overwrite("field", b"1")
+    assert job.clash() == "rank 1 needs 'field', which rank 0 wrote"
+
+
+@pytest.mark.parametrize("is_held", [True, False])
+def test_a_lock_to_read_counts_for_as_long_as_it_is_held(job, is_held):
+    job.ranks[0].files.before(Lock(f"{job.ranks[0].cwd}/input", exclusive=False))
+    job.move(0)
+    with Path(job.ranks[0].cwd, "input").open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH if is_held else fcntl.LOCK_UN)
+        job.step()
+    job.ranks[1].files.before(Lock(f"{job.ranks[1].cwd}/input", exclusive=True))
+    assert bool(job.clash()) == is_held
+
+
+def by_a_rename(calls, data):
+    calls.write(draft := f"draft-{calls.files.rank}", data)
+    calls.rename(draft, "scratch")
+    calls.read("scratch")
+
+
+AFTER_THE_SWITCH = {
+    "written anew": (True, lambda calls: (calls.write("scratch", b"a"), calls.read("scratch"))),
+    "by one descriptor": (True, lambda calls: calls.write("scratch", b"a", os.O_RDWR | os.O_CREAT | os.O_TRUNC)),
+    "read by one": (True, lambda calls: (calls.write("scratch", b"a"), calls.files.rank or calls.read("scratch"))),
+    "renamed": (True, lambda calls: by_a_rename(calls, b"%d" % calls.files.rank)),
+    "renamed and alike": (False, lambda calls: by_a_rename(calls, b"a")),
+    "never read": (False, lambda calls: calls.write("scratch", b"a")),
+}
+
+
+@pytest.mark.parametrize("habit", AFTER_THE_SWITCH)
+def test_ranks_that_have_come_to_share_a_directory_cannot_race_for_a_scratch_name(job, habit):
+    races, use = AFTER_THE_SWITCH[habit]
+    job.restart(shares_files=True)
+    for rank in 0, 1, 0, 1:  # one in each iteration
+        job.step(lambda: 0)
+        use(job.ranks[rank])
+    job.move(1)
+    assert job.clash() is None
+    job.step(lambda: 0)
+    for calls in job.ranks.values():
+        use(calls)
+    job.save()
+    clash = find_clash(tree.uses for tree in job.kept[-1].trees)
+    assert bool(clash and "'scratch'" in clash.cause and not clash.is_curable) == races
 
 
 def test_a_folder_that_no_rank_has_made_is_not_taken_for_granted(job):

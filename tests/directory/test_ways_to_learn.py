@@ -22,7 +22,7 @@ def test_common_logs_child_programs_and_globs_of_a_ranks_own_files_work(try_out,
     "way",
     [
         *("fstat", "lseek", "fstatat", "lseek by number", "ftell in C", "ftell in a static program"),
-        *("a glob that matches", "a link as a lock"),
+        *("a glob that matches", "a link as a lock", "an import", "an import from a namespace package"),
     ],
 )
 def test_a_job_that_would_learn_of_another_ranks_file_stops(try_out, way):

@@ -50,6 +50,10 @@ LOG = "log = open('log', 'ab', 0); log.write(b'row'); "
 IN_C = LOG + "libc, status = ctypes.CDLL(None), (ctypes.c_long * 18)(); "
 OWN = "; save(f'out-{rank}')"
 CHILD = "import glob, importlib.metadata as m, pathlib; m.version('numpy'); open('log', 'a').write('row'); "
+IMPORT = """import importlib.util; importlib.util.find_spec('none')
+if not rank: sh('mkdir -p $(dirname {0}); echo > {0}'); importlib.invalidate_caches()
+try: import {1}
+except ImportError: seen = 'missing'"""
 
 # These must give the answers of `mpiexec`.
 APART = {
@@ -92,6 +96,8 @@ NEEDS = {
     "a link as a lock": "os.symlink(str(rank), 'lock')",
     "a link that is let go": "os.symlink('a', 'lock'); os.remove('lock')",
     "through a link": "os.symlink('out-0', f'link-{rank}'); seen = os.path.exists(f'link-{rank}')" + OWN,
+    "an import": IMPORT.format("out0.py", "out0"),
+    "an import from a namespace package": IMPORT.format("out0/kernel.py", "out0.kernel"),
     "truncate": "os.truncate('out-0', 0) if rank else save('out-0')",
     "mv -n": "save(f'out-{rank}'); sh(f'mv -n out-{rank} lock'); seen = os.path.exists(f'out-{rank}')",
     "a named pipe": "sh('mkfifo lock'); seen = open('lock').read(1) if rank else os.write(os.open('lock', 2), b'a')",
@@ -126,7 +132,7 @@ def outcome(client, built, pieces, as_program=False):
     else:
         job = client.submit(f"{script}:InTurn", {"pieces": pieces}, workers=1, policy="fixed").id
     if (status := client.wait(job, 200)).state != "completed":
-        is_named = re.search("needs '(log|lock|out-.)'.*no shared file system", status.error)
+        is_named = re.search("needs '(log|lock|out-.|out0.*)'.*no shared file system", status.error)
         return "stops by name" if is_named else status.error
     printed = b"".join(line.data for line in client.logs(job) if line.rank == 0).decode()
     found = printed.strip() if as_program else client.result(job)

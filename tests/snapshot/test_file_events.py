@@ -139,7 +139,7 @@ async def test_every_call_that_changes_files_is_told(mode):
 
 async def test_reads_and_listings_are_told_if_they_are_wanted(mode):
     calls = {
-        '"open", b"l", 0': "Read f opened",
+        '"open", b"l", 0': "Read l passed, Read f opened",
         '"open", b"f", O_RDWR': "Open f, Read f opened, Write f 0 0",
         '"access", b"missing/a"': "Read missing/a",
         '"readlink", b"l", data, 9': "Read l",

@@ -64,6 +64,7 @@ class Site(Struct, frozen=True, kw_only=True):
     start: str = "."  # the ranks' first working directory, within the bundle
     shipped_at: Path = SHIPPED_AT  # the bundle's place in each tree
     watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
+    has_steps: bool = True  # a program has none, so nothing orders its ranks' uses of files
     lease_s: float = LEASE_S  # see `notices.py`
 
 
@@ -134,7 +135,7 @@ class JobDirectory:
             noted = (uses for tree in trees if tree.rank == ELSEWHERE for uses in decode_uses(tree.uses))
             self._outside = {uses.rank: uses for uses in noted}
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
-            self._iteration = iteration_before(began_from[1]) if trees else CONSTRUCTING
+            self._iteration = iteration_before(began_from[1]) if trees and site.has_steps else CONSTRUCTING
             if is_shared:
                 entries, self._parts = merged(self._reader, list(self._trees.values()), self._start)
                 self._open_shared(entries, began_from)
@@ -157,11 +158,15 @@ class JobDirectory:
             with self._lock:
                 self._elsewhere.assign(rank, self._inherited if rank == 0 else ())
             if self._common:
+                if self._site.mode == "private":  # the job may rely on what that mode allows, so it is still watched
+                    self._parts.setdefault(rank, Parts([], Uses(rank, self._start)))
                 uses = self._parts[rank].uses if rank in self._parts else None
                 return self._watch(rank, self._common, uses, self._iteration)
             entries, uses = parts_of(
                 self._reader, self._trees.get(rank, SavedTree(rank, 0, 0, self._start)), self._start
             )
+            for spans in () if self._site.has_steps else uses.spans.values():  # an earlier release numbered them
+                spans.update(dict.fromkeys(spans, (CONSTRUCTING, CONSTRUCTING)))
             journal = self._build_own(rank, entries, Base(entries), Restorer(self._reader).fill)
             return self._watch(rank, journal, uses, self._iteration)
 
@@ -273,6 +278,8 @@ class JobDirectory:
         with self._journals_lock, naming_trouble("the job's directory"):
             with self._lock:
                 journals = [files.journal for rank, files in self._ranks.items() if files.is_private or rank == 0]
+                for noter in filter(None, (files.noter for files in self._ranks.values())):
+                    noter.forget_before(keep_from)
             for journal in journals:
                 forget_before(journal.folder, interval_after(keep_from))
             kept = self._elsewhere.forget_before(interval_after(keep_from)) if self._elsewhere else 0

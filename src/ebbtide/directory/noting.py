@@ -1,17 +1,19 @@
 """Turns one rank's file operations into the notes that `sharing.py` compares."""
 
 import os
+import re
 import stat
 from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from pathlib import Path
 
 from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
 from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
-from ebbtide.directory.sharing import Use, Uses
-from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, PATTERN_MARK
+from ebbtide.directory.sharing import Scratch, Use, Uses
+from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MODULE_MARK, NAMESPACE_MARK, PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
@@ -35,7 +37,7 @@ class _Recent:
 
 
 class Noter:
-    """Paths are absolute. With `only_reads`, the tree is shared, and holds too little of some files."""
+    """Paths are absolute. With `only_reads`, the job has left private mode, and the tree is shared."""
 
     def __init__(self, tree: str, uses: Uses, iteration: int, only_reads: bool) -> None:
         self.uses, self._tree, self._only_reads = uses, tree, only_reads
@@ -47,6 +49,8 @@ class Noter:
         self._looks = Counter[str]()  # in this iteration
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
+        # A restored rank may hold any lock that it has ever taken.
+        self._maybe_locked = {f"{tree}/{os.fsdecode(name)}".removesuffix("/.") for name in uses.of("locked to read")}
         self._patterns: dict[str, str] = {}  # by folder: all that its next listing is for
         self._asked: dict[str, list[tuple[int, int]]] = {}  # by name: at which iterations and counts of messages
         self._is_setting_up = False  # its process is in the iteration in which it began
@@ -68,15 +72,22 @@ class Noter:
         self._maybe_open = set(filter(is_open, self._maybe_open))
         for path in self._maybe_open:
             self.note("read", path)
+        self._maybe_locked = _locked_among(self._maybe_locked)
+        for path in self._maybe_locked:
+            self.note("locked to read", path)
 
-    def note(self, use: Use, path: str) -> None:
+    def forget_before(self, iteration: int) -> None:
+        """The earlier iterations' scratch files have been judged with a checkpoint."""
+        self.uses.scratch = {number: files for number, files in self.uses.scratch.items() if number >= iteration}
+
+    def note(self, use: Use, path: str, is_a_look: bool = True) -> None:
         if is_within(path, self._tree) and (use == "read" or not self._only_reads):
             spans, name = self.uses.of(use), self._relative(path)
             first, last = spans.get(name, (self.iteration, self.iteration))
             spans[name] = min(first, self.iteration), max(last, self.iteration)
             if use in ("removed", "discarded"):  # the other ranks' copies would outlast that
                 self.uses.set_up.pop(name, None)
-            elif use in ("read", "listed", "matched"):
+            elif use in ("read", "listed", "matched") and is_a_look:
                 self._count_look(path)
             elif use == "wrote":
                 if path in self._recent:
@@ -140,6 +151,15 @@ class Noter:
                 path = os.path.join(os.path.dirname(path), name.removeprefix(HDF5_MARK))
                 self._open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, restored=False)
                 self._recent_of(path).is_hdf5 = True
+            case Read(path) if (name := os.path.basename(path)).startswith((MODULE_MARK, NAMESPACE_MARK)):
+                module = os.path.join(
+                    os.path.dirname(path), name.removeprefix(MODULE_MARK).removeprefix(NAMESPACE_MARK)
+                )
+                self.note("sought" if name.startswith(MODULE_MARK) else "sought anywhere", module)
+            case Read(path, passed=True):
+                self._enter_parents(path)
+                self._recent_of(path).needs_other = True
+                self.note("read", path, is_a_look=False)
             case Read(path, opened, watched):
                 # The job's code is loaded once MPI has started. MPI's start opens other names here, such as ucx.conf.
                 if opened and self._received_unasked is None and path.endswith((".py", ".pyc")):
@@ -155,11 +175,14 @@ class Noter:
                 self._create(path, folder, link_to, by_open)
             case Lock(path, exclusive) if not self._recent_of(path).is_hdf5:
                 self.note("locked" if exclusive else "locked to read", path)
+                self._maybe_locked.update([] if exclusive or self._only_reads else [path])
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
                 if append:
                     self.note("appended", path)
                 if mapped:  # so its contents may change unseen
                     self._recent_of(path).needs_other = True
+                elif self._only_reads and path in self._recent and self._recent[path].is_updating:
+                    self._note_read_back(path)
                 if start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
                     self.note("read", path)  # the hole is probably for other ranks' parts
                 self.note("wrote", path)
@@ -187,6 +210,7 @@ class Noter:
             if not recent.needs_other:
                 self._take_back("read", path)
             recent.is_own, recent.is_updating = True, reads and not recent.is_hdf5
+            self._note_scratch(path)
             if recent.is_updating:
                 self.note("read", path)
             self._maybe_open.update([path] if reads else [])
@@ -214,9 +238,22 @@ class Noter:
                 first, last = recent.earlier["read"] or (self.iteration - 1, self.iteration - 1)
                 recent.earlier["read"] = first, max(last, self.iteration - 1)
             self.note("read", path)
+        elif opened:
+            self._note_read_back(path)
         if opened:
             self._maybe_open.add(path)
             self._note_if_pipe(path)
+
+    def _note_scratch(self, path: str, draft: str | None = None) -> None:
+        """The rank writes the file anew, or renames a `draft` of its own over it."""
+        if self._only_reads:
+            files, checksums = self.uses.scratch.setdefault(self.iteration, {}), _checksums(draft) if draft else None
+            if (file := files.setdefault(self._relative(path), Scratch(checksums=checksums))).checksums != checksums:
+                file.checksums = None
+
+    def _note_read_back(self, path: str) -> None:
+        if file := self.uses.scratch.get(self.iteration, {}).get(self._relative(path)):
+            file.is_read_back = True
 
     def _note_if_pipe(self, path: str) -> None:
         """The rank may wait there for ever, for another that has a pipe of its own by that name."""
@@ -259,12 +296,14 @@ class Noter:
             if os.path.lexists(old + below):
                 is_folder = os.path.isdir(old + below) and not os.path.islink(old + below)
                 self._recent_of(new + below).is_own = self._recent_of(old + below).is_own
+                if self._recent_of(new + below).is_own:
+                    self._note_scratch(new + below, old + below)
                 self.note("made" if is_folder else "wrote", new + below)
                 if self._relative(old + below) in self.uses.of("appended"):
                     self.note("appended", new + below)
             self._remove(old + below)
-            if old + below in self._maybe_open:
-                self._maybe_open.add(new + below)
+            for held in self._maybe_open, self._maybe_locked:
+                held.update([new + below] if old + below in held else [])
 
     def _enter_parents(self, path: str) -> None:
         while len(path := path.rpartition("/")[0]) > len(self._tree) and path not in self._entered:
@@ -288,6 +327,17 @@ class Noter:
 
     def _relative(self, path: str) -> bytes:
         return os.fsencode(path[len(self._tree) + 1 :]) or TOP
+
+
+def _locked_among(paths: set[str]) -> set[str]:
+    """Those on which some process holds a lock. Devices are not compared, since `stat` may give another number."""
+    locked = set[str]()
+    if paths:
+        inodes = set(map(int, re.findall(r":[0-9a-f]+:(\d+) ", Path("/proc/locks").read_text())))
+        for path in paths:
+            with suppress(OSError):
+                locked.update([path] if os.stat(path).st_ino in inodes else [])
+    return locked
 
 
 def _checksums(path: str) -> bytes | None:

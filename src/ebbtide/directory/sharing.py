@@ -40,6 +40,8 @@ Use = Literal[
     "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path
     "watched",  # hears from then on of every change to a file, or in a folder
     "imported",  # Python listed the folder, in search of a module
+    "sought",  # an import looked for a module or package of this name
+    "sought anywhere",  # and found none on its whole path, so that a plain folder would have done
     "assumed",  # wrote into a folder that was missing, and was given one, since another rank may have made it
     "detached",  # changed a large shipped file while the machine's one copy of it was open
     "missed",  # found nothing of that name, and did not ask whether another rank had made such a folder
@@ -63,6 +65,13 @@ _Children = dict[bytes, dict[str, bytes]]  # by folder and name, the paths that 
 _FOR_EVER = 1 << 62  # in place of an iteration
 
 
+class Scratch(Struct, array_like=True):
+    """In one iteration, a rank has written a name anew in a shared directory."""
+
+    is_read_back: bool = False  # with no message received in between
+    checksums: bytes | None = None  # if the file came whole, by a rename
+
+
 class Uses(Struct, array_like=True):
     """One rank's notes on its tree, or else on names outside the job's directory."""
 
@@ -72,6 +81,7 @@ class Uses(Struct, array_like=True):
     is_polling: bool = False  # in its present iteration it has looked for one name again and again
     set_up: dict[bytes, bytes] = {}  # the checksums that each file had when the rank had set it up
     node: NodeNotes = msgspec.field(default_factory=NodeNotes)
+    scratch: dict[int, dict[bytes, Scratch]] = {}  # by iteration and path, once the job has left private mode
 
     def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
         return self.spans.setdefault(use, {})
@@ -113,10 +123,31 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False, is_over: boo
     is_judged = not in_mid_step or any(uses.is_polling or uses.of("watched") for uses in ranks)
     if is_judged and (cause := _clash_in_trees(ranks)):
         return Clash(cause, is_curable=True)
+    if cause := _race_for_scratch(ranks):
+        return Clash(cause, is_curable=False)
     is_judged = not in_mid_step or any(uses.node.is_polling for uses in ranks)
     notes = {uses.rank: uses.node for uses in ranks if uses.node.names}
     if is_judged and (cause := find_need(notes, is_over and not in_mid_step)):
         return Clash(cause, is_curable=False)
+    return None
+
+
+def _race_for_scratch(ranks: list[Uses]) -> str | None:
+    """Private mode lets ranks use one name for scratch. Once they share a directory, each may read another's file."""
+    writers = defaultdict[tuple[int, bytes], list[tuple[Uses, Scratch]]](list)
+    for uses in ranks:
+        for iteration, files in uses.scratch.items():
+            for path, file in files.items():
+                writers[iteration, path].append((uses, file))
+    for (_, path), found in sorted(writers.items()):
+        contents = {file.checksums for _, file in found}
+        readers = [uses for uses, file in found if file.is_read_back]
+        if found[1:] and readers and (None in contents or len(contents) > 1):
+            other = next(uses.rank for uses, _ in found if uses is not readers[0])
+            return (
+                f"rank {readers[0].rank} reads {readers[0].shown(path)} back while rank {other} writes it anew, and "
+                "the job has had to go on in one shared directory. Keep scratch files in TMPDIR"
+            )
     return None
 
 
@@ -138,8 +169,11 @@ def _clash_in_trees(ranks: list[Uses]) -> str | None:
     for path in sorted({path for _, path in changers}):
         folder, _, name = path.rpartition(b"/")
         children.setdefault(folder or TOP, {})[os.fsdecode(name)] = path
+    modules = defaultdict[bytes, list[bytes]](list)  # by the path without its suffixes
+    for path in {path for _, path in changers if path.endswith(_MODULES)}:
+        modules[os.path.join(os.path.dirname(path), os.path.basename(path).partition(b".")[0])].append(path)
     for uses in ranks:
-        for path, last, changes in _needs(uses, children):
+        for path, last, changes in _needs(uses, children, modules):
             for change in changes:
                 for key, earliest in changers.get((change, path), {}).items():
                     is_alike = key is not None and key == uses.set_up.get(path)
@@ -154,7 +188,9 @@ def _clash_in_trees(ranks: list[Uses]) -> str | None:
     return None
 
 
-def _needs(uses: Uses, children: _Children) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
+def _needs(
+    uses: Uses, children: _Children, modules: dict[bytes, list[bytes]]
+) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
     for use, changes in _AFFECTED_BY.items():
         for path, (_, last) in uses.of(use).items():
@@ -172,6 +208,13 @@ def _needs(uses: Uses, children: _Children) -> Iterator[tuple[bytes, int, tuple[
     for watched in uses.of("watched"):
         for path in watched, *children.get(watched, {}).values():
             yield path, _FOR_EVER, _AFFECTED_BY["entered"] if path == watched else (*_CHANGES, "discarded")
+    for module, (_, last) in uses.of("sought").items():
+        for path in module + b"/__init__.py", *modules.get(module, ()):
+            if path not in uses.of("wrote"):  # or else the rank has read its own
+                yield path, last, _CHANGES
+    for module, (_, last) in uses.of("sought anywhere").items():
+        if module not in uses.of("made") and module not in uses.of("assumed"):
+            yield module, last, ("made",)
     for folder, (_, last) in uses.of("imported").items():
         for path in children.get(folder, {}).values():
             is_own = path in uses.of("wrote") or path in uses.of("made")

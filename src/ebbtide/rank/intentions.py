@@ -17,7 +17,7 @@ import io
 import os
 import posix
 import sys
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
@@ -29,7 +29,11 @@ IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees 
 PATTERN_MARK = ".ebbtide-matching-"
 # The same before a file's name says that HDF5 writes the file anew. It opens any old one first, and locks the new one.
 HDF5_MARK = ".ebbtide-hdf5-"
-MARKS = PATTERN_MARK, HDF5_MARK
+# Before a module's name it says that an import seeks the module in that folder, which Python may have listed long ago.
+MODULE_MARK = ".ebbtide-module-"
+# And this, that no folder has had it, so that any folder of that name would have served as a namespace package.
+NAMESPACE_MARK = ".ebbtide-namespace-"
+MARKS = PATTERN_MARK, HDF5_MARK, MODULE_MARK, NAMESPACE_MARK
 _LONGEST_NAME_BYTES = 255
 
 
@@ -37,6 +41,7 @@ def declare_intentions(on_open_to_write: Callable[[Any], None] = lambda stream: 
     builtins.open = io.open = functools.update_wrapper(_Open(on_open_to_write), io.open, updated=())
     # The importer looks this function up in `posix` at each call, whereas `os.listdir` is bound already.
     posix.listdir = _marked_listing  # type: ignore[assignment]
+    _change_importer(FileFinder, PathFinder)
     for name in _CHANGES.keys() & sys.modules.keys():
         _CHANGES[name](sys.modules[name])
     if _CHANGES.keys() - sys.modules.keys():
@@ -109,6 +114,28 @@ def _announced(matches: Iterator[Any], root: Any, whole_pattern: Any) -> Iterato
     if is_simple and len(os.fsencode(name)) <= _LONGEST_NAME_BYTES and os.path.isdir(folder):
         os.path.lexists(os.path.join(folder, name))
     yield from matches
+
+
+def _change_importer(file_finder: Any, path_finder: Any) -> None:
+    in_folder, on_path = file_finder.find_spec, path_finder.find_spec.__func__
+    library = os.path.dirname(functools.__file__)
+
+    def announce(mark: str, folder: object, module: str) -> None:
+        if isinstance(folder, str) and not folder.startswith(library) and "/site-packages" not in folder:
+            os.path.lexists(os.path.join(folder, mark + module.rpartition(".")[2]))
+
+    def find_in_folder(self: Any, fullname: str, target: Any = None) -> Any:
+        announce(MODULE_MARK, self.path, fullname)
+        return in_folder(self, fullname, target)
+
+    def find_on_path(cls: Any, fullname: str, path: Any = None, target: Any = None) -> Any:
+        spec = on_path(cls, fullname, path, target)
+        if not (spec and spec.origin):
+            for folder in sys.path if path is None else path:
+                announce(NAMESPACE_MARK, folder, fullname)
+        return spec
+
+    file_finder.find_spec, path_finder.find_spec = find_in_folder, classmethod(find_on_path)
 
 
 def _change_glob(glob: Any) -> None:

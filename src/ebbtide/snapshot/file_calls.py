@@ -56,6 +56,9 @@ def events(
     tree: Tree, task: Task, name: str, arguments: tuple[int, ...], paths: list[NamedPath]
 ) -> Iterator[FileEvent]:
     """Each event is worked out only after the watcher has had the one before, since it may have made a file."""
+    for link in (link for path in paths for link in path.links) if tree.watches_reads else ():
+        if tree.view.is_watched(link):
+            yield Read(link, opened=False, passed=True)
     if not paths:
         if event := _on_descriptor(tree, task, name, arguments):
             if isinstance(event, Write) and tree.watches_reads and _may_use_the_length(tree, task, name, event):

@@ -78,6 +78,7 @@ class Read(Struct, frozen=True):
     path: str
     opened: bool  # the file is opened to be read or run; otherwise the rank only asks about it, or enters it
     watched: bool = False  # by `inotify`, so the rank will hear of later changes to it, or in it
+    passed: bool = False  # it is a symbolic link on the way to the name that the call is about
 
 
 class List(Struct, frozen=True):

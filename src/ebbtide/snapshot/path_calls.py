@@ -51,6 +51,7 @@ class NamedPath(Struct):
     host: str
     needs_namespaces: bool  # without them, the kernel would not arrive at `host`
     is_redirected: bool  # into the job's copy or out of it, so the kernel would not arrive there even with them
+    links: list[str] = []  # the symbolic links on the way
 
 
 def open_flags(name: str, arguments: tuple[int, ...]) -> int | None:
@@ -75,10 +76,11 @@ def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -
         if (open_flags(name, arguments) or 0) & (os.O_NOFOLLOW | os.O_EXCL):
             follows = False
         folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
-        host, differs, is_redirected = view.resolve(task, folder, text, follows)
+        links = list[str]()
+        host, differs, is_redirected = view.resolve(task, folder, text, follows, links.append)
         if (open_flags(name, arguments) or 0) & os.O_DIRECTORY and (listed := view.listed_instead(host)):
             host, is_redirected = listed, True
-        found.append(NamedPath(place.argument, text, host, differs or is_redirected, is_redirected))
+        found.append(NamedPath(place.argument, text, host, differs or is_redirected, is_redirected, links))
     return found
 
 

@@ -78,11 +78,13 @@ class View:
             return task.process.program
         return self.inside(self.from_kernel(target))
 
-    def resolve(self, task: Task, folder: int, path: str, follow: bool) -> tuple[str, bool, bool]:
+    def resolve(
+        self, task: Task, folder: int, path: str, follow: bool, on_link: Callable[[str], object] = bool
+    ) -> tuple[str, bool, bool]:
         """Walks a path as the kernel would for the rank. `folder` is the descriptor at which a relative one begins.
 
         Returns this host's name for it; whether the kernel needs namespaces to arrive there by itself; and whether it
-        would not arrive there even with them, because of the `StandIn`.
+        would not arrive there even with them, because of the `StandIn`. `on_link` gets each symbolic link that is followed.
         """
         path = self.unaliased(path)
         absolute, differs, links, at = path.startswith("/"), False, 0, ""
@@ -116,6 +118,7 @@ class View:
             if target is None or (links := links + 1) > _MOST_LINKS:
                 at = step
             else:
+                on_link(self.outside(step))
                 if guide:
                     guide.follow(step, len(left))
                 at = "" if target.startswith("/") else at

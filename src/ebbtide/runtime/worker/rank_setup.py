@@ -81,4 +81,5 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         start=start or os.path.dirname(launch.spec.entry) or ".",
         shipped_at=MIRRORED_AT if start else SHIPPED_AT,
         watched=is_traced,
+        has_steps=not launch.spec.program,
     )
