@@ -9,6 +9,7 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
 from ebbtide.store.blobs import BlobsError
+from ebbtide.store.origin import copy_states
 from ebbtide.store.removed_files import removed_to_fetch
 from tests.directory.rig import APPEND, Job, contents
 from tests.directory.second_writer import run
@@ -193,3 +194,17 @@ def test_a_checkpoint_is_stored_only_once_the_changed_files_are_on_their_disk(tm
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.readlink(f"/proc/self/fd/{descriptor}")))
     job.save()
     assert {str(home), str(home / "data")} <= synced
+
+
+def test_a_job_that_starts_from_another_knows_what_that_one_has_written_since_its_save(tmp_path, home):
+    job = Job(tmp_path, "private")
+    job.ranks[0].append(home / "data", b" saved")
+    job.save()
+    job.ranks[0].append(home / "data", b" later")
+    job.ranks[0].mkdir(home / "frames")
+    job.ranks[0].write(home / "frames/1", b"later")
+    origin = job.store.manifest(copy_states(job.store.blobs, job.ref, "new", "upload", False, ran_on="job"))
+    remove_tree(tmp_path / "shared/job")
+    job.store.blobs.delete(job.store.blobs.keys("jobs/job/"))
+    job.restart(trees=origin.trees)
+    assert job.workers[0].stale_files() == [str(home / "data"), str(home / "frames/1")]

@@ -128,9 +128,10 @@ def test_an_import_needs_what_it_seeks_though_it_lists_nothing(job, written, mar
     assert bool(job.clash()) == needed
 
 
-def test_a_rank_needs_each_link_that_it_passes(job):
-    for calls in job.ranks.values():
-        calls.symlink("input", "latest")
+def test_a_rank_needs_each_link_that_it_passes(tmp_path):
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/latest").symlink_to("input")
+    job = Job(tmp_path, "private")
     job.step()
     job.ranks[1].files.before(passing := Read(f"{job.ranks[1].cwd}/latest", opened=False, passed=True))
     job.step()

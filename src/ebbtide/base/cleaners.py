@@ -18,4 +18,8 @@ def make_mark(mark: Path, folder: Path) -> None:
 def check_present(*paths: Path) -> None:
     for path in paths:
         if not path.exists():
-            raise FileNotFoundError(f"{path} was removed while the job ran, as by a cleaner of scratch space")
+            raise removed_by_a_cleaner(path)
+
+
+def removed_by_a_cleaner(path: Path) -> FileNotFoundError:
+    return FileNotFoundError(f"{path} was removed while the job ran, as by a cleaner of scratch space")

@@ -115,16 +115,17 @@ class Elsewhere:
                     self._tell_of_copy(path, copy)
 
     def _cede(self, wanted: Entry) -> bool:
-        """A folder that the job has made is others' once it holds only their files. Its contents are judged first."""
-        is_left = not wanted.mode and stat.S_ISDIR(state_of(wanted.path).mode)
-        with suppress(OSError):
-            if (
-                is_left
-                and os.listdir(wanted.path)
-                and not any(one.startswith(wanted.path + b"/") for one in self.stale)
-            ):
-                self._ceded.add(wanted.path)
-        return wanted.path in self._ceded
+        """A folder that the job has made is others' once it holds only their files. Its contents are judged first.
+
+        An empty one is theirs only if the journal has tried to remove it, so that they must have used it meanwhile.
+        """
+        path = wanted.path
+        if not wanted.mode and stat.S_ISDIR(state_of(path).mode):
+            records = self.journal.parents[1].glob(f"*/{FENCED}/*/{Record(self.journal, path).folder.name}*")
+            with suppress(OSError):
+                if (any(records) or os.listdir(path)) and not any(one.startswith(path + b"/") for one in self.stale):
+                    self._ceded.add(path)
+        return path in self._ceded
 
     def takes_back(self, path: bytes) -> bool:
         """Whether this `mkdir` is the first of a ceded folder, and so must succeed as it did before the rollback."""

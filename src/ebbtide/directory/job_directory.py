@@ -13,6 +13,7 @@ import stat
 import tempfile
 import threading
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -40,7 +41,7 @@ from ebbtide.directory.sharing import Uses, decode_uses, encode_uses
 from ebbtide.directory.shipped import SHIPPED_AT, Shipped
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.setup import is_within
-from ebbtide.store.blobs import Blobs, Buffer
+from ebbtide.store.blobs import Blobs, BlobsError, Buffer
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.removed_files import FETCHED_AS, Point, point_of
@@ -112,6 +113,7 @@ class JobDirectory:
         self._notices = Notices(blobs, site.job, site.attempt, site.lease_s)
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree
+        self._unclaimed: str | None = None  # a nonce for the shared tree that this worker has built
         self._interval = self._stored_interval = 0
         self._trees: dict[int, SavedTree] = {}  # by rank, of the checkpoint that the attempt began from
         self._iteration = -1  # of that checkpoint
@@ -128,7 +130,8 @@ class JobDirectory:
         is_shared = shares_files or site.mode == "shared" or any(tree.rank == SHARED for tree in trees)
         began_from = point_of(trees)
         with naming_trouble(site.shared.path if site.shared and is_shared else site.scratch):
-            self._notices.begin()
+            with suppress(BlobsError):
+                self._notices.begin()
             states = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
             self._open_elsewhere(began_from, is_founder=True).begin(states)
             self._inherited = [state.path for state in states if not state.is_only_held]
@@ -249,10 +252,11 @@ class JobDirectory:
                 for path in [*survey.changed, *(entry.path for entry in survey.unchanged)]:
                     with present.version(path) as (entry, read):
                         entries.append(entry)
+                        base.arrived.extend([path] if entry.mode else [])
                         if stat.S_ISREG(entry.mode) and entry.inode not in offsets:
                             offsets[entry.inode] = out.tell()
                             out.writelines(map(read, pieces_between(0, entry.size)))
-                _check_whole(files.journal)
+                survey.check_whole(self._shipped)
             elif rank in self._parts:
                 entries = self._parts[rank].entries
             files.elsewhere.sync(is_moving=True)
@@ -321,6 +325,9 @@ class JobDirectory:
                     past = Past(old / _TREE, old / FENCED, since)
                 self._build(folder, entries, Base(entries), Restorer(self._reader, past).fill, borrow=False)
         if is_builder:
+            self._unclaimed = secrets.token_hex(8)
+            with suppress(BlobsError):
+                self._register()
             remove_attempts(parent, site.attempt)
         self._common = Journal(folder / _TREE, folder / JOURNAL, 0)
         return self._common
@@ -336,8 +343,9 @@ class JobDirectory:
         (first := folder / "draft" / "0").mkdir(parents=True)
         inodes = {entry.path: entry.inode for entry in build_tree(folder / _TREE, self._shipped, entries, fill, borrow)}
         known = [structs.replace(entry, inode=inodes[entry.path]) for entry in base.entries]
-        write_base(first, Base(known, base.unstored))
-        make_mark(folder / _MARK, folder / _TREE)
+        write_base(first, structs.replace(base, entries=known))
+        if not self._site.watched:  # no journal will tell the job's own removals from a cleaner's
+            make_mark(folder / _MARK, folder / _TREE)
         os.rename(folder / "draft", folder / JOURNAL)
 
     def _unpack(self, rank: int, data: memoryview) -> RankFiles:
@@ -394,7 +402,10 @@ class JobDirectory:
         past = journal.past(empty.interval)
         survey = Survey(past, self._shipped, [] if self._site.watched else self._shipped.differences(past.tree))
         saved = store_tree(survey, self._shipped, empty, blobs, new_key)
-        _check_whole(journal)
+        if self._site.watched:
+            survey.check_whole(self._shipped)
+        else:
+            check_present(journal.folder.parent / _MARK, past.tree)
         return saved
 
     def _list_synced(self, tree: SavedTree, states: list[Entry], blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:
@@ -402,7 +413,15 @@ class JobDirectory:
             self._elsewhere.sync()
         return _only_listed(tree, states, blobs, new_key)
 
+    def _register(self) -> None:
+        """Tells the store of this attempt and its tree. A job may start while the store is full, but not save."""
+        self._notices.begin()
+        if self._unclaimed and self._site.shared:
+            self._site.shared.claim(self._blobs, self._site.job, self._site.attempt, self._unclaimed)
+            self._unclaimed = None
+
     def _on_stored(self, interval: int) -> None:
+        self._register()
         with self._journals_lock, self._lock:
             self._stored_interval = max(self._stored_interval, interval)
             if interval == self._interval:
@@ -418,11 +437,6 @@ class JobDirectory:
                 unneeded, self._left = self._left - self._unstored, self._left & self._unstored
             for tree in unneeded:
                 remove_tree(os.path.dirname(tree))
-
-
-def _check_whole(journal: Journal) -> None:
-    """What a cleaner has taken would pass for the job's own doing, so such a tree is neither saved nor moved."""
-    check_present(journal.folder.parent / _MARK, Path(journal.tree))
 
 
 def _only_listed(tree: SavedTree, entries: list[Entry], blobs: Blobs, new_key: Callable[[], str]) -> SavedTree:

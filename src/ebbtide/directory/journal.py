@@ -3,6 +3,7 @@
 The journal has a folder for each *interval*, which runs from one checkpoint's boundary to the next. It holds:
 
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
+    there.<digest of a path>   says that the job's last call on the name has left something there
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
     file.<inode>               the file's size, mode and time, which is all that an append needs
@@ -32,6 +33,7 @@ from msgspec import structs
 
 from ebbtide.directory.errors import Fenced
 from ebbtide.snapshot.file_events import END
+from ebbtide.snapshot.view import is_direct
 from ebbtide.store.trees import PIECE_BYTES, Entry
 
 TOP = b"."  # the path of the tree itself
@@ -146,6 +148,8 @@ class Journal:
         """
         was = Entry(self.relative(path))
         if os.path.exists(record := f"{self._records}/{_name_record(was.path)}"):
+            with suppress(FileNotFoundError):
+                os.unlink(f"{self._records}/{_name_record(was.path, 'there')}")
             return None
         link = None
         with _located(path) as descriptor:
@@ -156,6 +160,14 @@ class Journal:
                 os.link(path, link := f"{self._records}/link.{was.inode}", follow_symlinks=False)
         self._publish(record, msgspec.msgpack.encode(was))
         return link
+
+    def settle_name(self, path: str) -> None:
+        """The call has run. If the name goes with no further call, something other than the job has removed it."""
+        record, is_noted = Path(self._records, _name_record(self.relative(path), "there")), None
+        while is_noted != (is_there := is_direct(path, follow=False)):  # others may race
+            with fenced_if_missing():
+                record.touch() if is_there else record.unlink(missing_ok=True)
+            is_noted = is_there
 
     def release(self, path: str, link: str) -> None:
         """The call has run. If the file still has a name, a copy replaces the link, which programs could count."""
@@ -246,6 +258,23 @@ class Past:
         with ExitStack() as stack:
             yield self._find(path, stack) if self._was_folder(os.path.dirname(path)) else Version(Entry(path))
 
+    def find_loss(self, first: int, there: set[bytes]) -> bytes | None:
+        """A name that has gone with no call of the job's, since the interval `first` began with the names `there`."""
+        intervals = (self.journal / str(one) for one in intervals_in(self.journal) if first <= one < self.since)
+        with fenced_if_missing():
+            for folder in intervals:
+                for was in (decode_entry(record.read_bytes()) for record in folder.glob("name.*")):
+                    if was.path in there and not was.mode:
+                        return was.path
+                    there.discard(was.path)
+                    there.update([was.path] if (folder / _name_record(was.path, "there")).exists() else [])
+        top = os.fsencode(self.tree)
+        for path in sorted(path for path in there if not os.path.lexists(top + b"/" + path)):
+            with self.version(path) as version:
+                if not version.entry.mode and self._was_folder(os.path.dirname(path)):
+                    return path
+        return None
+
     def _was_folder(self, path: bytes) -> bool:
         if path not in self._is_folder:
             with self.version(path) as version:
@@ -295,8 +324,8 @@ class Past:
         return None
 
 
-def _name_record(path: bytes) -> str:
-    return f"name.{xxhash.xxh3_128_hexdigest(path)}"
+def _name_record(path: bytes, kind: str = "name") -> str:
+    return f"{kind}.{xxhash.xxh3_128_hexdigest(path)}"
 
 
 @contextmanager

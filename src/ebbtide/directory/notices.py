@@ -1,7 +1,8 @@
 """What the checkpoint store knows of a job's changes outside its directory.
 
-    jobs/<id>/elsewhere/<attempt>/<interval>/<time>-<nonce>    a document: a file's state before a worker changed it
-    jobs/<id>/begun/<attempt>                                  says that this attempt has replaced all earlier ones
+    jobs/<id>/elsewhere/         each file's state before a worker changed it; see `store/notices.py`
+    jobs/<id>/removed/           see `store/removed_files.py`
+    jobs/<id>/begun/<attempt>    says that this attempt has replaced all earlier ones
 
 The undo journal may be lost, or no longer reach back to where an attempt begins. So a missing record never shows that a
 file is unchanged, and each attempt compares the files with these notices.
@@ -11,7 +12,6 @@ A new attempt waits until all leases have run out, so a host that wakes from a p
 """
 
 import os
-import secrets
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,8 +21,8 @@ from ebbtide.directory.errors import Fenced
 from ebbtide.directory.putting_back import access_of
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.chunks import ChunkReader
-from ebbtide.store.redundancy import original, read_document, write_document
-from ebbtide.store.removed_files import Point, RemovedFile, drop_removed, keep_removed, point_in, removed_since
+from ebbtide.store.notices import give_notice, has_notices, noticed
+from ebbtide.store.removed_files import Point, RemovedFile, drop_removed, keep_removed, removed_since
 from ebbtide.store.trees import PIECE_BYTES, Entry
 
 LEASE_S = 1.0
@@ -39,6 +39,7 @@ class Notices:
         self._removed: dict[str, tuple[int, bytes]] = {}  # by nonce: the interval and the path
 
     def begin(self) -> None:
+        """While the store is full this may be put off, until the job saves or changes a file elsewhere."""
         if self.attempt > 1 and not self._begun_at:
             self._blobs.put(f"jobs/{self.job}/begun/{self.attempt}", [b"begun"])
             self._begun_at = _now()
@@ -48,20 +49,14 @@ class Notices:
 
         It returns only when none of them can begin another change.
         """
-        prefix, notices = f"jobs/{self.job}/elsewhere/", []
-        if self.attempt == 1 or not self._blobs.keys(prefix):
+        if self.attempt == 1 or not has_notices(self._blobs, self.job):
             return []
         time.sleep(max(self._begun_at + self.lease_s - _now(), 0))
-        for key in set(map(original, self._blobs.keys(prefix))):
-            if point <= point_in(key) < (self.attempt, 0):
-                state, given_at = read_document(self._blobs, key, Entry), key.rpartition("/")[2].rpartition("-")[0]
-                notices.append(((point_in(key), given_at, state.modified_ns), state))
-        notices.sort(key=lambda notice: notice[0], reverse=True)
-        return list({state.path: state for _, state in notices}.values())
+        return noticed(self._blobs, self.job, point, self.attempt)
 
     def give(self, interval: int, state: Entry) -> None:
-        key = f"jobs/{self.job}/elsewhere/{self.attempt}/{interval}/{time.time_ns():020d}-{secrets.token_hex(4)}"
-        _insist(partial(write_document, self._blobs, key, state))
+        _insist(self.begin)
+        _insist(partial(give_notice, self._blobs, self.job, (self.attempt, interval), state))
 
     def check_lease(self, has_other_fence: bool) -> None:
         """Raises `Fenced`. With a journal that the next attempt can fence, the rank need not wait out an outage."""

@@ -229,7 +229,10 @@ class RankFiles:
 
     def _keep_name(self, path: str) -> list[After]:
         link = self.journal.keep_name(path)
-        return [lambda _: self.journal.release(path, link)] if link and not self.shipped.is_borrowed(path) else []
+        afters: list[After] = [lambda _: self.journal.settle_name(path)]
+        if link and not self.shipped.is_borrowed(path):
+            afters.append(lambda _: self.journal.release(path, link))
+        return afters
 
     def _keep_elsewhere(self, event: Change, names: list[bytes]) -> list[After]:
         elsewhere, rank = self.elsewhere, self.rank

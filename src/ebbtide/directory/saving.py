@@ -16,6 +16,7 @@ import msgspec
 import xxhash
 from msgspec import Struct, structs
 
+from ebbtide.base.cleaners import removed_by_a_cleaner
 from ebbtide.base.diskspace import is_full
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import DirectoryError, Fenced
@@ -38,6 +39,7 @@ class Base(Struct, frozen=True):
     entries: list[Entry]  # with the inode numbers of this very tree
     unstored: list[bytes] = []  # paths that had changed in unknown ways before the tree moved here
     saved: SavedTree | None = None  # if it lists just these entries
+    arrived: list[bytes] = []  # the names that the tree had when it moved here
 
 
 class Survey:
@@ -46,7 +48,7 @@ class Survey:
     def __init__(self, past: Past, shipped: Shipped, untold: Sequence[bytes] = ()) -> None:
         """If the ranks are not traced, the journal is empty, and `untold` has the paths that may have changed."""
         self.past = past
-        since = _newest_base(past.journal, past.since - 1)
+        self._since = since = _newest_base(past.journal, past.since - 1)
         self.base = msgspec.msgpack.decode((past.journal / str(since) / _BASE).read_bytes(), type=Base)
         self._changes = changes = changes_between(past.journal, since, past.since)
         self._wasteful = _mostly_unused(self.base.entries)
@@ -62,6 +64,14 @@ class Survey:
         changed.update(twin for path in changed & shipped.twins.keys() for twin in shipped.twins[path])
         self.changed = sorted(changed)
         self.unchanged = [entry for entry in self.base.entries if entry.path not in changed]
+
+    def check_whole(self, shipped: Shipped) -> None:
+        """What a cleaner has taken would pass for the job's own doing, so such a tree is neither saved nor moved."""
+        base = self.base
+        there = shipped.paths.keys() - {entry.path for entry in base.entries}
+        there = (there | {entry.path for entry in base.entries if entry.mode}) - set(base.unstored) | set(base.arrived)
+        if lost := self.past.find_loss(self._since, there):
+            raise removed_by_a_cleaner(self.past.tree / os.fsdecode(lost))
 
     def add(self, version: Version, writer: ChunkWriter) -> tuple[Entry, list[Span | range]]:
         """Writes the pieces that the store lacks. Returns where each part is: in the store, or in `writer`'s stream."""

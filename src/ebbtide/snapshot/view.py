@@ -84,7 +84,7 @@ class View:
         """Walks a path as the kernel would for the rank. `folder` is the descriptor at which a relative one begins.
 
         Returns this host's name for it; whether the kernel needs namespaces to arrive there by itself; and whether it
-        would not arrive there even with them, because of the `StandIn`. `on_link` gets each symbolic link that is followed.
+        would not arrive there even with them, because of the `StandIn`. `on_link` gets each link that is followed.
         """
         path = self.unaliased(path)
         absolute, differs, links, at = path.startswith("/"), False, 0, ""

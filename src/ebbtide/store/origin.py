@@ -6,6 +6,7 @@ The new job cannot recompute these states, so they are stored end to end in chun
 copied, since the new job's code and parameters decide it. Nor is output.
 """
 
+import os
 import secrets
 from functools import partial
 from itertools import accumulate
@@ -16,11 +17,13 @@ from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef, Variables
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.checkpoint_reader import CheckpointReader
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, with_parity
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, ChunkWriter, with_parity
 from ebbtide.store.legacy.manifests import with_older_files
 from ebbtide.store.manifest import Extent, Manifest
+from ebbtide.store.notices import noticed
 from ebbtide.store.redundancy import undoing_writes
-from ebbtide.store.trees import ELSEWHERE, copy_tree
+from ebbtide.store.removed_files import point_of
+from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, copy_tree
 
 
 class OlderFilesError(Exception):
@@ -43,12 +46,30 @@ def _copied(manifest: Manifest) -> list[Extent]:
     return [extent for extent in manifest.blocks if extent.kind != "image"]
 
 
+def _states_elsewhere(blobs: Blobs, job: str, trees: list[SavedTree]) -> list[Entry]:
+    """Nothing undoes the other job's later writes outside its directory, so the new job must find those files stale.
+
+    A folder that it has made since is left out, so that the files in it can be written anew.
+    """
+    states = {state.path: state for state in noticed(blobs, job, point_of(trees))}
+    for tree in (tree for tree in trees if tree.rank == ELSEWHERE):
+        states |= {state.path: state for state in tree.entries(ChunkReader(blobs)) if not state.is_only_held}
+    return [states[path] for path in sorted(states.keys() - set(map(os.path.dirname, states)))]
+
+
 def copy_states(
-    blobs: Blobs, ref: CheckpointRef, job: str, upload: str, stopped: bool, variables: Variables = "changed"
+    blobs: Blobs,
+    ref: CheckpointRef,
+    job: str,
+    upload: str,
+    stopped: bool,
+    variables: Variables = "changed",
+    ran_on: str | None = None,
 ) -> CheckpointRef:
     """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored.
 
-    With `variables` "new", the user has said that the states are enough.
+    With `variables` "new", the user has said that the states are enough. `ran_on` is the other job's full id, if
+    that job has got further than this checkpoint.
     """
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
     manifest = reader.manifest(ref)
@@ -81,4 +102,7 @@ def copy_states(
         for tree in (tree for tree in manifest.trees_of_states if tree.rank != ELSEWHERE):
             inherited = structs.replace(tree, attempt=ORIGIN_TERM)
             draft.trees.append(copy_tree(reader.chunks, inherited, undoable, new_key(), new_key()))
+        if ran_on and (expected := _states_elsewhere(blobs, ran_on, manifest.trees_of_states)):
+            empty = SavedTree(ELSEWHERE, ORIGIN_TERM, 0, "")
+            draft.trees.append(empty.with_entries(expected, undoable, new_key()))
         return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries))[0]

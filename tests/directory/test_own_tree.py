@@ -1,0 +1,70 @@
+"""An attempt trusts only the tree that it has built, and only while that is whole."""
+
+from pathlib import Path
+
+import pytest
+
+from ebbtide.directory.errors import DirectoryError, Fenced, Unmounted
+from ebbtide.directory.shared_folder import SharedFolder
+from ebbtide.store.blobs import StoreFullError
+from tests.directory.rig import Job
+
+ORIGINS = {
+    "shipped": lambda job: None,
+    "new": lambda job: (job.ranks[0].remove("table"), job.save(), job.ranks[0].write("table", b"")),
+    "renamed": lambda job: (job.ranks[0].write("draft", b"new"), job.ranks[0].rename("draft", "table")),
+    "saved": lambda job: (job.ranks[0].write("table", b"new"), job.save()),
+    "moved": lambda job: (job.ranks[0].write("table", b"new"), job.move(0)),
+    "restored": lambda job: (job.ranks[0].write("table", b"new"), job.save(), job.restart()),
+}
+
+
+@pytest.mark.parametrize("origin", ORIGINS)
+@pytest.mark.parametrize("way", ["shared", "private", "moving"])
+def test_a_tree_from_which_a_cleaner_has_taken_one_file_goes_nowhere(tmp_path, way, origin):
+    job = Job(tmp_path, "shared" if way == "shared" else "private", shipped={"table": b"old"})
+    ORIGINS[origin](job)
+    Path(job.ranks[0].cwd, "table").unlink()
+    with pytest.raises(DirectoryError, match="table was removed while the job ran"):
+        job.move(0) if way == "moving" else job.save()
+
+
+def test_nor_if_the_job_has_made_that_name_again(tmp_path):
+    job = Job(tmp_path, shipped={"log": b"old"})
+    Path(job.ranks[0].cwd, "log").unlink()
+    job.ranks[0].append("log", b"new")
+    with pytest.raises(DirectoryError, match="log was removed"):
+        job.save()
+
+
+def test_an_attempt_whose_number_is_given_out_again_does_not_run_in_the_old_folder(tmp_path):
+    job = Job(tmp_path)
+    job.ranks[0].write("log", b"monday")
+    job.save()
+    job.restart()
+    job.ranks[0].append("log", b"tuesday")
+    job.attempt -= 1  # as when the records are restored from a backup
+    with pytest.raises(Fenced):
+        job.restart()
+    job.restart()
+    assert job.ranks[0].read("log") == b"monday"
+
+
+def test_one_attempt_cannot_have_trees_in_two_shared_folders(tmp_path):
+    job = Job(tmp_path)
+    (tmp_path / "mount point").mkdir()
+    job.shared, job.attempt = SharedFolder(str(tmp_path / "mount point")), 0
+    with pytest.raises(Unmounted, match="another shared folder"):
+        job.restart(zombies=True)
+
+
+def test_a_job_rolls_back_while_its_store_is_full(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    job = Job(tmp_path)
+    job.ranks[0].write("log", b"saved")
+    job.save()
+    monkeypatch.setattr(job.store.blobs, "put", refuse)
+    job.restart()
+    assert job.ranks[0].read("log") == b"saved"
