@@ -1,4 +1,4 @@
-"""Tells a folder on a network file system from one on a local disk."""
+"""What kind of file system a folder is on, and how that is mounted."""
 
 import os
 from pathlib import Path
@@ -12,9 +12,18 @@ _NETWORK_TYPES = frozenset({
 
 def network_file_system(folder: Path) -> str | None:
     """The type of the network file system on which the folder is, or would be made. None if it is on no such."""
-    device = next(path for path in (folder, *folder.absolute().parents) if path.exists()).stat().st_dev
+    device = _nearest(folder).stat().st_dev
     for line in MOUNTS.read_text(errors="replace").splitlines():
         place, _, source = line.partition(" - ")
         if place.split()[2] == f"{os.major(device)}:{os.minor(device)}" and source.split()[0] in _NETWORK_TYPES:
             return source.split()[0]
     return None
+
+
+def forbids_programs(folder: Path) -> bool:
+    """Whether the folder is, or would be made, on a file system that is mounted noexec."""
+    return bool(os.statvfs(_nearest(folder)).f_flag & os.ST_NOEXEC)
+
+
+def _nearest(folder: Path) -> Path:
+    return next(path for path in (folder, *folder.absolute().parents) if path.exists())

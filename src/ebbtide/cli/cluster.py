@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
+import msgspec
 from msgspec import structs
 
 from ebbtide.base.cluster_files import JOIN_FILE
@@ -51,6 +52,15 @@ def _addresses(directory: Path) -> list[str] | None:
         return None
 
 
+def _rosters(directory: Path) -> list[str] | None:
+    from ebbtide.cloud.hosts.messages import Invitation
+
+    try:
+        return msgspec.json.decode((directory / JOIN_FILE).read_bytes(), type=Invitation).addresses
+    except (OSError, msgspec.DecodeError):
+        return None
+
+
 def _note_outdated(cluster: "Cluster") -> None:
     if cluster.outdated:
         names = " ".join(cluster.outdated)
@@ -78,7 +88,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
 
     config = _config(file, place)
     config = structs.replace(config, replicated=replicated or config.replicated, speed=speed or config.speed)
-    before = _addresses(Path(config.directory))
+    before, rosters_before = _addresses(Path(config.directory)), _rosters(Path(config.directory))
     with Bar("Starting") as bar:
         cluster = start(config, bar.show)
     cloud = config.cloud
@@ -109,6 +119,11 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
         output.remark(
             f"The controllers' addresses have changed. Put these under `addresses` in each user's client file, or in "
             f"your proxy: {', '.join(now or [])}. Until then, users send their tokens to whoever has the old ports."
+        )
+    if rosters_before not in (None, now := _rosters(cluster.directory)) and now:
+        output.remark(
+            f"The roster's address has changed to {', '.join(now)}, so no host that has joined can reach it. "
+            f"On each, run `ebbtide join` again with the new {cluster.directory / JOIN_FILE}."
         )
     _note_outdated(cluster)
     _note_warnings({service.name: cluster.warning(service) for service in cluster.services()})

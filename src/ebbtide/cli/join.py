@@ -16,6 +16,7 @@ import uvloop
 
 from ebbtide.base.cluster_files import JOIN_FILE
 from ebbtide.base.linux import raise_file_limit
+from ebbtide.base.mounts import forbids_programs
 from ebbtide.base.service import ServiceError, log_loop_error
 from ebbtide.base.text import size_text
 from ebbtide.base.tomlfile import absolute_folder
@@ -110,9 +111,13 @@ def join(
     try:
         cluster = _run(fetch_outline(invitation, name))
         _describe(name, traits, dedicated)
-        obstacle = _obstacle(invitation, traits, cluster) or survey.missing_folder(invitation.folders)
+        obstacle = _obstacle(invitation, traits, cluster) or survey.obstacle(traits, invitation.folders)
         for shortcoming in survey.shortcomings(traits, dedicated, cluster):
             output.remark(f"Warning: {shortcoming}")
+        if forbids_programs(scratch):
+            output.remark(
+                f"Warning: No shipped program can run here, since {scratch} is mounted noexec; see --scratch."
+            )
         if obstacle:
             output.remark(f"Warning: For now this host takes no work, since {obstacle}.")
         if check:

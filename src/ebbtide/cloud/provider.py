@@ -38,6 +38,7 @@ class Instance(Struct, frozen=True):
     enlisted: bool = False  # it has marked itself as booted; the reaper ends old machines that lack this mark
     slots: int = 0  # 0 stands for the pool's `slots_per_machine`
     queued: str = ""  # why it has yet to start, if it waits in a queue. `launched_at` is then when it was asked for
+    ends_at: float | None = None  # when the cloud will end it, if that is so soon that jobs should leave
 
 
 def with_choice(token: str, choice: int) -> str:

@@ -27,6 +27,16 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
         """In how many ways a machine can be asked for. The ledger tries them in order: see `provider.with_choice`."""
         return 1
 
+    @property
+    def listing_age_s(self) -> float:
+        """How old the provider's answers may be."""
+        return 0.0
+
+    @property
+    def seen_frozen_s(self) -> float:
+        """What is left of `frozen_s`, at the least, once an answer has shown that a machine is frozen."""
+        return self.frozen_s - self.listing_age_s
+
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         """This table of a cluster file, with what it takes from the rest of the file."""
         return self

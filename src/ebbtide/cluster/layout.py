@@ -116,7 +116,7 @@ class FolderWriter:
             provider, self._deployment.name, config.history, controllers=controllers, ca_pem=ca_pem
         )
         boot_s = max(settings.boot_s, config.cloud.longest_boot_s / config.speed)
-        settings = structs.replace(settings, boot_s=boot_s, frozen_s=provider.frozen_s)
+        settings = structs.replace(settings, boot_s=boot_s, frozen_s=provider.seen_frozen_s)
         self._service("reaper", "reaper", config.cloud.host, "ebbtide.cloud.reaper", settings)
 
     def _stores(self, folder: Path, members: Stores | None) -> tuple[RecordsSpec, BlobsSpec]:

@@ -209,18 +209,22 @@ class Ledger:
             self._came_up(now, known, slots)
         if known.state not in SERVING:
             return False
-        if preempted and not known.preempted:
-            known.preempted, known.since = True, now
-            self._dirty[MACHINES + machine] = known
-            self._move(now, known, State.DRAINING, "the cloud gave notice of preemption")
+        if preempted:
+            self._take_notice(now, known)
         if known.arithmetic != arithmetic:
             known.arithmetic, self._dirty[MACHINES + machine] = arithmetic, known
         known.slots = min(known.slots, slots)  # `were_up` had to guess
         self.reachable.add(machine)
         return True
 
+    def _take_notice(self, now: float, machine: Machine) -> None:
+        if not machine.preempted:
+            machine.preempted, machine.since = True, now
+            self._dirty[MACHINES + machine.id] = machine
+            self._move(now, machine, State.DRAINING, "the cloud gave notice of preemption")
+
     def will_end(self, machine: str, at: float) -> None:
-        """A serving machine's agent says when its notice runs out. A second notice may bring that forward."""
+        """Says when a serving machine's notice runs out. A second notice may bring that forward."""
         known = self.machines[machine]
         if known.ends_at is None or at < known.ends_at - OVERDUE_S:
             known.ends_at, self._dirty[MACHINES + machine] = at, known
@@ -335,6 +339,9 @@ class Ledger:
             self._listed_at[known.id] = now
             self._seen(known)
             self._follow_queue(now, known, sighting)
+            if sighting.ends_at is not None and known.state in SERVING:
+                self._take_notice(now, known)
+                self.will_end(known.id, sighting.ends_at)
             if known.state is State.GONE and now - known.since > lag_s:
                 self._move(now, known, State.RELEASING, "still listed after it was terminated")
         if len(machines) < len(self.machines):
@@ -355,6 +362,7 @@ class Ledger:
         for id, reason in reasons.items():
             if (machine := self.machines.get(id)) and machine.state in COMING:
                 self.explain_failed_boot(now, why := f"the cloud ended it: {reason}")
+                self._fallback.refused(now, choice_of(machine.token), self.settings.choices)
                 if not machine.overdue:
                     self._boot_failed(now, machine)
                 if not machine.started:  # it started and ended between two listings
@@ -482,6 +490,8 @@ class Ledger:
         if machine.launched_at >= max(totals.last_failure_at, totals.last_boot_at):
             totals.failures_in_a_row += 1
             totals.last_failure_at = now
+            if backing_off(totals):  # machines of another zone or type may come up
+                self._fallback.refused(now, choice_of(machine.token), self.settings.choices)
         self._note(now, machine.id, "boot-failed", f"not up {now - machine.launched_at:.0f} s after its launch")
 
     def _follow_queue(self, now: float, machine: Machine, sighting: Sighting) -> None:

@@ -87,8 +87,9 @@ class Sighting(Struct, frozen=True):
     id: str
     token: str
     launched_at: float  # in policy seconds, like `now`
-    slots: int = 0  # this and the next are as in `Instance`
+    slots: int = 0  # this and the rest are as in `Instance`
     queued: str = ""
+    ends_at: float | None = None
 
 
 class Note(Struct, frozen=True):

@@ -84,7 +84,7 @@ class Host:
         self._addresses: dict[str, str] = {}  # this host's own, on its way to each roster
         self._incarnation, self._serials = secrets.token_hex(8), itertools.count()
         self._offer = self._draw_id()
-        self._missing_folder = survey.missing_folder(invitation.folders)
+        self._lack = survey.obstacle(traits, invitation.folders)
         self._machines: deque[_Held] = deque(maxlen=MACHINES_REMEMBERED)
         self._running: _Held | None = None
         self._links: set[_Link] = set()
@@ -142,7 +142,7 @@ class Host:
     def _obstacle(self) -> str:
         if self._invitation.ca_pem and not self._terms.address and is_loopback(self._address):
             return "it reaches the cluster over loopback, which other hosts cannot; give `ebbtide join` an --address"
-        return self._missing_folder
+        return self._lack
 
     def _report(self, link: _Link) -> m.Report:
         return m.Report(
@@ -205,10 +205,10 @@ class Host:
     async def _watch_folders(self) -> None:
         while True:
             await asyncio.sleep(m.REPORT_EVERY_S)
-            missing = await asyncio.to_thread(survey.missing_folder, self._invitation.folders)  # NFS may hang
-            if missing != self._missing_folder:
+            missing = await asyncio.to_thread(survey.obstacle, self._traits, self._invitation.folders)  # NFS may hang
+            if missing != self._lack:
                 log.warning("%s", f"this host takes no work, since {missing}" if missing else "its folders are there")
-                self._missing_folder = missing
+                self._lack = missing
 
     async def _keep_link(self, session: aiohttp.ClientSession, roster: str) -> None:
         logged: type[Exception] | None = None  # a lasting error is logged once

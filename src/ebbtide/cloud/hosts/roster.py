@@ -132,10 +132,13 @@ class Roster:
         return link
 
     def _hear(self, report: m.Report, link: web.WebSocketResponse) -> _Host | None:
-        """None if another host has that name. One that has restarted gets it back once its old self is silent."""
+        """None if another host has that name. One that has restarted gets it back once its old self is silent.
+
+        A host that runs a machine had the name first, so it takes it from an idle one that reached a new roster sooner.
+        """
         now, host = time.monotonic(), self._hosts.get(report.name)
         if host is None or host.report.incarnation != report.incarnation:
-            if host and _entry(host).is_heard:
+            if host and _entry(host).is_heard and (host.report.running or not report.running):
                 return None
             log.info("%s has joined from %s", report.name, report.address)
             if now < self._settled_at:

@@ -13,6 +13,7 @@ from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
+from ebbtide.store.blobs import MARKS
 from ebbtide.transport import handshake
 
 CPUS = Path("/sys/devices/system/cpu")
@@ -54,7 +55,16 @@ def missing_folder(folders: Mapping[str, str]) -> str:
         if not os.access(path, os.W_OK | os.X_OK):
             why = "this user may not write to it" if os.path.exists(path) else "mount it, and start a controller"
             return f"it cannot use {path}, the cluster's folder in `{key}`: {why}"
+        if key == "stores.checkpoints" and not os.path.isdir(os.path.join(path, MARKS)):
+            return f"its {path} lacks the mark of the cluster's `{key}`: mount it, and start a controller"
     return ""
+
+
+def obstacle(traits: Traits, folders: Mapping[str, str]) -> str:
+    """What keeps this host from running any job. It may block on a network file system."""
+    if traits.mode == Mode.UNTRACED.value and "stores.shared" not in folders:
+        return "its ranks cannot be traced, and such ranks need `stores.shared`, which the cluster file does not set"
+    return missing_folder(folders)
 
 
 def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> Iterator[str]:

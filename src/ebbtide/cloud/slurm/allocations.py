@@ -9,8 +9,11 @@ from enum import Enum, auto
 
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.slurm.commands import Commands
+from ebbtide.protocol.agent_settings import USUAL_NOTICE_S
 
-_FORMAT = "%j|%i|%T|%V|%S|%e|%N|%h|%r"  # the reason comes last, since it is free text
+NOTICE_PART = 0.1  # of the time limit. A replacement may have to wait in the queue, and waiting costs nothing
+LONGEST_NOTICE_S = 1800.0
+_FORMAT = "%j|%i|%T|%V|%S|%e|%N|%h|%r|%Z"  # the reason and the folder come last, since they are free text
 
 
 class Stage(Enum):
@@ -45,6 +48,7 @@ class Allocation:
     node: str  # empty if it has never had one
     has_own_cpus: bool  # a partition may force jobs to share them, even one that asks for a node to itself
     reason: str  # one of Slurm's reason codes, which an explanation may follow
+    folder: str  # its working folder, which is the `SharedFolder` of its launch
 
     @property
     def stage(self) -> Stage:
@@ -58,6 +62,11 @@ class Allocation:
     @property
     def is_held(self) -> bool:
         return self.stage is Stage.QUEUED and self.reason == "JobHeldUser"
+
+
+def notice_s(limit_s: float, chosen_s: float | None) -> float:
+    """It is never over half of the time limit, or machines would do little but replace each other."""
+    return min(chosen_s or min(max(NOTICE_PART * limit_s, USUAL_NOTICE_S), LONGEST_NOTICE_S), limit_s / 2)
 
 
 def job_name(deployment: str, token: str) -> str:
@@ -80,10 +89,20 @@ async def list_allocations(commands: Commands, deployment: str, job: str | None 
     return [_parse(line.removeprefix(prefix)) for line in output.split("\n") if line.startswith(prefix)]
 
 
+async def preempted_at(commands: Commands, job: str) -> float:
+    """When the job's grace time began. It is infinite if the job has not been preempted."""
+    return _time((await commands.run("squeue", f"--jobs={job}", "--noheader", "--all", "--Format=PreemptTime")).strip())
+
+
+def _time(text: str) -> float:
+    return float(text) if text.isdecimal() else math.inf
+
+
 def _parse(line: str) -> Allocation:
     try:
-        token, id, state, submitted, started, ends, node, sharing, reason = line.split("|", _FORMAT.count("|"))
-        started_at, ends_at = (float(time) if time.isdecimal() else math.inf for time in (started, ends))
-        return Allocation(token, id, state, float(submitted), started_at, ends_at, node, sharing == "NO", reason)
+        token, id, state, submitted, started, ends, node, sharing, rest = line.split("|", _FORMAT.count("|") - 1)
+        reason, _, folder = rest.partition("|/")
+        times = float(submitted), _time(started), _time(ends)
+        return Allocation(token, id, state, *times, node, sharing == "NO", reason, f"/{folder}")
     except ValueError:
         raise CloudError(f"cannot read this line of squeue: {line!r}") from None

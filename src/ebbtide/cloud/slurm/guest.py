@@ -17,21 +17,20 @@ from subprocess import DEVNULL, PIPE
 from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess
 from ebbtide.cloud.provider import CloudError
-from ebbtide.cloud.slurm.allocations import Allocation, list_allocations
+from ebbtide.cloud.slurm.allocations import Allocation, list_allocations, notice_s, preempted_at
 from ebbtide.cloud.slurm.batch import GuestSettings
 from ebbtide.cloud.slurm.commands import OF_A_LAUNCHER, Commands
 from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.scratch import scratch_site
 from ebbtide.protocol.agent_settings import USUAL_NOTICE_S, Settings
-from ebbtide.transport.sockets import split_address
+from ebbtide.transport.sockets import is_loopback, split_address
 
-NOTICE_PART = 0.1  # of the time limit. A replacement may have to wait in the queue, and waiting costs nothing
-LONGEST_NOTICE_S = 1800.0
-ASK_EVERY_S = 300.0  # an operator may change a time limit, and no signal tells of that
+ASK_EVERY_S = 300.0  # an operator may change a time limit, and no signal tells of that. The leader sees it sooner
 RETRY_S = 30.0
 REACH_S = 30.0  # for any controller to accept a connection
 DIAL_S = 3.0
 POLL_S = 0.5
+NODES_TRIED = 8
 SENTINEL = ("/bin/sh", "-c", "echo running; exec sleep infinity")
 
 log = logging.getLogger(__name__)
@@ -44,7 +43,7 @@ async def serve(guest: GuestSettings) -> None:
     array, task = given.get("SLURM_ARRAY_JOB_ID"), given.get("SLURM_ARRAY_TASK_ID")
     machine = f"{array}_{task}" if array else given["SLURM_JOB_ID"]
     watch = EndWatch(guest, machine, given)
-    host, _ = await asyncio.gather(_own_address(guest.bootstrap.controllers), watch.ask())
+    host, _ = await asyncio.gather(_own_address(guest.bootstrap.controllers, watch.commands), watch.ask())
     cpus = own_cpus(given, os.sched_getaffinity(0))
     with scratch_site() as site:
         settings = Settings(
@@ -87,19 +86,17 @@ def own_memory_bytes(given: Mapping[str, str]) -> int:
     return int(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * min(cpus / (os.cpu_count() or 1), 1))
 
 
-def notice_s(limit_s: float, chosen_s: float | None) -> float:
-    """It is never over half of the time limit, or machines would do little but replace each other."""
-    return min(chosen_s or min(max(NOTICE_PART * limit_s, USUAL_NOTICE_S), LONGEST_NOTICE_S), limit_s / 2)
-
-
-async def _own_address(controllers: list[str]) -> str:
+async def _own_address(controllers: list[str], commands: Commands) -> str:
     """A node may be on several networks. Tasks listen on the one that leads to the controllers."""
     deadline = time.monotonic() + REACH_S
     while True:
         for address in controllers:
             try:
                 with await asyncio.to_thread(socket.create_connection, split_address(address), DIAL_S) as link:
-                    return str(link.getsockname()[0])
+                    own = str(link.getsockname()[0])
+                if is_loopback(own) and not is_loopback(split_address(address)[0]):
+                    return await _address_among_nodes(commands) or own
+                return own
             except OSError as error:
                 if time.monotonic() > deadline:
                     raise ServiceError(
@@ -109,13 +106,37 @@ async def _own_address(controllers: list[str]) -> str:
         await asyncio.sleep(1.0)
 
 
+async def _address_among_nodes(commands: Commands) -> str | None:
+    """For the controller's own host, whose /etc/hosts gives its name a loopback address. None if it is the only one."""
+    try:
+        nodes = await commands.run("sinfo", "--Node", "--noheader", "--format=%o")
+    except CloudError as error:
+        raise ServiceError(f"this node reaches the controller over loopback, and cannot list others: {error}") from None
+    for node in list(dict.fromkeys(nodes.split()))[:NODES_TRIED]:
+        with contextlib.suppress(OSError):
+            if not is_loopback(own := await asyncio.to_thread(_address_towards, node)):
+                return own
+    return None
+
+
+def _address_towards(host: str) -> str:
+    """A datagram socket gets its route when it is connected, and sends nothing."""
+    family, kind, _, _, address = socket.getaddrinfo(host, 1, type=socket.SOCK_DGRAM)[0]
+    with socket.socket(family, kind) as probe:
+        probe.connect(address)
+        return str(probe.getsockname()[0])
+
+
 class EndWatch:
-    """Gives notice of the allocation's end. A time limit and a preemption both show as the job's end time in Slurm."""
+    """Gives notice of the allocation's end. A time limit and a preemption both show as the job's end time in Slurm.
+
+    A job with no time limit is shown with no end even in a grace time, so that is taken to be of the usual length.
+    """
 
     def __init__(self, guest: GuestSettings, machine: str, given: Mapping[str, str]) -> None:
         self.allocation: Allocation | None = None
         self._guest, self._machine, self._given = guest, machine, given
-        self._commands = Commands(Commands(guest.programs).folder(), given.get("SLURM_CONF"))
+        self.commands = Commands(Commands(guest.programs).folder(), given.get("SLURM_CONF"))
         self._ask_at = 0.0
         self._notice_at = self._ends_at = math.inf
         self._trouble = ""
@@ -139,7 +160,8 @@ class EndWatch:
     async def ask(self) -> None:
         self._ask_at = math.inf  # the sentinel may lower it meanwhile
         try:
-            (found,) = await list_allocations(self._commands, self._guest.deployment, self._machine)
+            (found,) = await list_allocations(self.commands, self._guest.deployment, self._machine)
+            grace_at = await preempted_at(self.commands, self._machine) if math.isinf(found.ends_at) else math.inf
         except (CloudError, ValueError) as error:
             self._trouble = f"it may get no notice of its end, since squeue fails on its node: {error}"
             log.warning("%s", self._trouble)
@@ -150,6 +172,8 @@ class EndWatch:
             limit_s = max(found.ends_at, self._ends_at if self.allocation else 0.0) - found.started_at
             self._notice_at = found.ends_at - notice_s(limit_s, self._guest.notice_s)
         self.allocation, self._ends_at, self._trouble = found, found.ends_at, ""
+        if math.isfinite(grace_at):
+            self._notice_at, self._ends_at = grace_at, grace_at + USUAL_NOTICE_S
         self._ask_at = min(self._ask_at, time.time() + ASK_EVERY_S)
         if time.time() < self._notice_at - RETRY_S:  # a notice cannot be taken back, and the limit may be raised
             self._ask_at = min(self._ask_at, self._notice_at - RETRY_S)
@@ -166,7 +190,7 @@ class EndWatch:
         So the agent and its ranks stay in the batch script, and an idle step takes the signal. Where `srun` fails, this
         loop comes down to asking every `RETRY_S`.
         """
-        srun = os.path.join(self._commands.programs or "", "srun")
+        srun = os.path.join(self.commands.programs or "", "srun")
         command = [srun, "--job-name=sentinel", "--ntasks=1", "--mpi=none", "--quiet", *SENTINEL]
         while True:
             try:

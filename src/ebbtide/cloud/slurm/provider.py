@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError
-from ebbtide.cloud.slurm.allocations import Allocation, Stage, list_allocations
+from ebbtide.cloud.slurm.allocations import Allocation, Stage, list_allocations, notice_s
 from ebbtide.cloud.slurm.batch import GuestSettings, batch_script, sbatch_options
 from ebbtide.cloud.slurm.commands import CommandFailedError, Commands
 from ebbtide.cloud.slurm.folder import UNLISTED_S, SharedFolder
@@ -93,11 +93,18 @@ class SlurmProvider:
         if time.monotonic() - self._tidied_at > UNLISTED_S:
             self._tidied_at = time.monotonic()
             await asyncio.to_thread(self._folder.tidy, {one.token for one in live}, {one.id for one in live})
+        marks = {str(self._folder.path): marked}
+        for folder in {one.folder for one in live} - marks.keys():  # from before `cloud.slurm.folder` was changed
+            marks[folder] = await asyncio.to_thread(SharedFolder(Path(folder)).marked)
         # A held request is no machine. If its launch has not released it by now, it is listed as an orphan.
-        return [_instance(one, marked) for one in live if not one.is_held or time.time() - one.submitted_at > HELD_S]
+        machines = (one for one in live if not one.is_held or time.time() - one.submitted_at > HELD_S)
+        return [_instance(one, marks[one.folder], ends_at=self._noticed_end(one)) for one in machines]
 
     async def frozen(self) -> list[str]:
-        return [one.id for one in await self._listings.recent() if one.stage is Stage.FROZEN]
+        """No machine is named on the word of an old listing, since it may have been resumed."""
+        if any(one.stage is Stage.FROZEN for one in await self._listings.recent()):
+            return [one.id for one in await self._listings.fresh() if one.stage is Stage.FROZEN]
+        return []
 
     async def terminate(self, ids: Sequence[str]) -> list[str]:
         """The listing must be fresh, since a slurmctld that has lost its state gives old numbers to other jobs."""
@@ -118,6 +125,13 @@ class SlurmProvider:
 
     async def close(self) -> None:
         return None
+
+    def _noticed_end(self, one: Allocation) -> float | None:
+        """A machine asks for its own time limit too seldom to see in time that it has been lowered."""
+        if one.stage is not Stage.RUNNING or math.isinf(one.ends_at):
+            return None
+        is_near = one.ends_at - time.time() <= notice_s(one.ends_at - one.started_at, self._spec.notice_s)
+        return one.ends_at if is_near else None
 
     async def _submit(self, token: str, count: int, bootstrap: Bootstrap) -> list[Allocation]:
         """Only the listing that follows says whether `sbatch` has succeeded."""
@@ -178,11 +192,13 @@ class SlurmProvider:
         return f"{one.state} on {one.node}: {self._folder.last_line(one.id)} (see {self._folder.log_file(one.id)})"
 
 
-def _instance(one: Allocation, marked: set[str] | None, is_released: bool = False) -> Instance:
+def _instance(
+    one: Allocation, marked: set[str] | None, is_released: bool = False, ends_at: float | None = None
+) -> Instance:
     """`is_released` says that its request has been released since it was listed."""
     if one.node and one.stage is not Stage.QUEUED:
         started_at = one.started_at if math.isfinite(one.started_at) else one.submitted_at
-        return Instance(one.id, one.token, started_at, marked is None or one.id in marked)
+        return Instance(one.id, one.token, started_at, marked is None or one.id in marked, ends_at=ends_at)
     token = "" if one.is_held and not is_released else one.token
     reason = "not yet considered" if is_released or one.reason == "None" else one.reason
     return Instance(one.id, token, one.submitted_at, queued=f"waits in Slurm's queue ({reason})")

@@ -77,6 +77,10 @@ class SlurmSpec(ProviderSpec, frozen=True, kw_only=True, tag="slurm"):
             if re.search(r"^\s*#SBATCH|\0", line, re.MULTILINE):
                 raise ValueError(f'{line!a} cannot run on a node; options of sbatch go in `options`, as "--name=value"')
 
+    @property
+    def listing_age_s(self) -> float:
+        return self.list_every_s
+
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         return structs.replace(
             self,

@@ -249,7 +249,13 @@ class Machines:
         return [machine for machine in up if machine in self.ledger.reachable and not self._agents.is_busy(machine)]
 
     def _sightings(self, instances: Sequence[Instance]) -> list[Sighting]:
-        return [Sighting(one.id, one.token, one.launched_at * self._speed, one.slots, one.queued) for one in instances]
+        speed = self._speed
+        return [
+            Sighting(
+                one.id, one.token, one.launched_at * speed, one.slots, one.queued, one.ends_at and one.ends_at * speed
+            )
+            for one in instances
+        ]
 
     def _settings(self) -> PoolSettings:
         limits, slots = self.limits, self._given.slots_per_machine

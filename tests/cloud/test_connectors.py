@@ -2,6 +2,7 @@
 
 import json
 import math
+import socket
 import sys
 import time
 from types import SimpleNamespace
@@ -15,14 +16,15 @@ from msgspec import structs
 from ebbtide.cli.cluster import up
 from ebbtide.cloud.hosts import messages, roster, survey
 from ebbtide.cloud.provider import choice_of
+from ebbtide.cloud.slurm import guest
+from ebbtide.cloud.slurm.commands import Commands
 from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.guest import EndWatch
 from ebbtide.cloud.slurm.provider import SlurmProvider
 from ebbtide.cloud.slurm.spec import SlurmSpec
+from ebbtide.store.blobs import MARKS
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_queue import Queue
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a connector misses what its service shows")
 
 SQUEUE = """
 import json, pathlib, sys
@@ -43,7 +45,7 @@ def slurm_with(folder, ends_in_s=None, preempted=False):
     return SlurmSpec(programs=str(folder), folder=str(folder / "first"))
 
 
-@pytest.mark.parametrize("preempted", [True])
+@pytest.mark.parametrize("preempted", [False, True])
 async def test_a_machine_with_no_time_limit_sees_its_preemption(tmp_path, preempted):
     spec = slurm_with(tmp_path, preempted=preempted)
     watch = EndWatch(SimpleNamespace(programs=spec.programs, deployment="ours", notice_s=None), "7", {})
@@ -54,7 +56,48 @@ async def test_a_machine_with_no_time_limit_sees_its_preemption(tmp_path, preemp
 async def test_the_listing_tells_of_a_time_limit_that_was_lowered(tmp_path):
     far = await SlurmProvider(slurm_with(tmp_path, ends_in_s=7200), "ours").instances()
     near = await SlurmProvider(slurm_with(tmp_path, ends_in_s=100), "ours").instances()
-    assert structs.replace(far[0], launched_at=0) != structs.replace(near[0], launched_at=0)
+    assert (far[0].ends_at, near[0].ends_at) == (None, pytest.approx(time.time() + 100, abs=30))
+
+
+def test_jobs_leave_a_machine_whose_end_only_the_listing_shows():
+    pool = Pool()
+    queue, job = Queue(pool), pool.submit("job", SLOTS)
+    pool.run(3)
+    queue.start("q0")
+    pool.until(lambda: job.size)
+    queue.machines["q0"] = structs.replace(queue.machines["q0"], ends_at=pool.now + 60)
+    pool.until(lambda: "q1" in queue.machines, 10)
+    queue.start("q1")
+    pool.until(lambda: job.members == {"q1": SLOTS}, 10)
+
+
+@pytest.mark.parametrize(
+    ("controller", "nodes", "address"),
+    [("head", "head n1", "192.0.2.1"), ("head", "head", "127.0.0.1"), ("localhost", "head n1", "127.0.0.1")],
+)
+async def test_a_node_that_is_the_controllers_host_offers_an_address_that_others_reach(
+    tmp_path, monkeypatch, controller, nodes, address
+):
+    (tmp_path / "sinfo").write_text(f"#!/bin/sh\nprintf '%s\\n' {nodes}")
+    (tmp_path / "sinfo").chmod(0o755)
+    monkeypatch.setattr(guest, "_address_towards", {"head": "127.0.0.1", "n1": "192.0.2.1"}.get)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        link = socket.create_connection(listener.getsockname())
+        monkeypatch.setattr(socket, "create_connection", lambda *_: link)
+        assert await guest._own_address([f"{controller}:7000"], Commands(str(tmp_path))) == address
+
+
+def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing_and_no_shared_folder(tmp_path):
+    traced, folders = (
+        structs.replace(survey.measure(1, None, False), mode="plain"),
+        {"stores.checkpoints": str(tmp_path)},
+    )
+    assert "mount it" in survey.obstacle(traced, folders)
+    (tmp_path / MARKS).mkdir()
+    assert not survey.obstacle(traced, folders)
+    untraced = structs.replace(traced, mode="untraced")
+    assert "need `stores.shared`" in survey.obstacle(untraced, folders)
+    assert not survey.obstacle(untraced, folders | {"stores.shared": str(tmp_path)})
 
 
 async def test_a_machine_counts_as_booted_after_the_folder_has_changed(tmp_path):
@@ -67,7 +110,7 @@ async def test_a_machine_counts_as_booted_after_the_folder_has_changed(tmp_path)
 
 @pytest.mark.parametrize("every_s", [30, 60])
 def test_a_frozen_slurm_machine_ends_within_two_minutes_however_old_the_listing(every_s):
-    assert SlurmSpec(list_every_s=every_s).frozen_s + every_s <= 110
+    assert SlurmSpec(list_every_s=every_s).seen_frozen_s + every_s <= 110
 
 
 def test_the_next_choice_is_tried_when_the_cloud_grants_machines_and_then_ends_them():
@@ -88,7 +131,7 @@ def test_a_host_that_runs_a_machine_gets_its_name_back_from_one_that_reached_a_n
     assert [bool(listing._hear(report, object())) for report in (twin, working, twin)] == [True, True, False]
 
 
-@pytest.mark.parametrize("port", [7002])
+@pytest.mark.parametrize("port", [7001, 7002])
 def test_up_says_when_the_rosters_address_has_changed(tmp_path, monkeypatch, port):
     def invite(port):
         invitation = messages.Invitation([f"http://127.0.0.1:{port}"], "token", None, {})
