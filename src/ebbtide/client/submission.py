@@ -6,6 +6,7 @@ import os
 import re
 import secrets
 import sys
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Any
@@ -22,6 +23,7 @@ from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
 from ebbtide.job.loading import first_build
+from ebbtide.job.loading.parsing import is_set_in_main_block
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.project import outside_imports
 from ebbtide.job.params import pack, same
@@ -81,15 +83,33 @@ def load_job_config(target: str) -> JobConfig:
     if not target.lower().endswith(".toml"):
         return JobConfig(target)
     config = _checked(read_toml(Path(target), JobConfig))
+    _check_env_table(target, config.env)
     if config.command:
         beside = partial(os.path.join, os.path.dirname(target))
         stdin = config.stdin and beside(config.stdin)
         return structs.replace(config, directory=beside(config.directory or "."), stdin=stdin)
     if config.python and os.path.exists(python := os.path.join(os.path.dirname(target) or ".", config.python)):
         config = structs.replace(config, python=python)
-    if config.target.rpartition(":")[0].endswith(".py"):
-        return structs.replace(config, target=os.path.join(os.path.dirname(target), config.target))
-    return config
+    folder = Path(target).parent.absolute()
+    if entries := config.env.get("PYTHONPATH"):
+        entries = os.pathsep.join(str(folder / entry) for entry in str(entries).split(os.pathsep))
+        config = structs.replace(config, env=config.env | {"PYTHONPATH": entries})
+    source, _, name = config.target.rpartition(":")
+    file = os.path.join(os.path.dirname(target), source) if source.endswith(".py") else _module_in(folder, source)
+    return structs.replace(config, target=f"{file}:{name}") if file else config
+
+
+def _check_env_table(file: str, env: dict[str, str | int | float]) -> None:
+    for name, value in env.items():
+        if name in JobConfig.__struct_fields__:
+            raise ConfigError(
+                f"{file}: `{name}` is under [env], where it would only be a variable; move it to the top of the file, "
+                f"above every [table]. For a variable of that name, use --env {name}=VALUE"
+            )
+        if isinstance(value, float) and not re.search(
+            rf"{re.escape(name)}[\"']?\s*=\s*{re.escape(str(value))}(?![\w.])", Path(file).read_text("utf-8-sig")
+        ):
+            raise ConfigError(f"{file}: `env.{name}` would reach the job as {value}; put its value in quotes")
 
 
 def _checked(config: JobConfig) -> JobConfig:
@@ -108,9 +128,19 @@ def as_target(job: str | type[Job]) -> str:
     if not isinstance(job, type):
         raise ConfigError("each worker builds the job itself, so submit its class and its parameters, not an instance")
     try:
-        return f"{inspect.getfile(job)}:{job.__name__}"
+        file = inspect.getfile(job)
     except (OSError, TypeError):
         raise ConfigError(f"{job.__name__} is not defined in a file, so it cannot be shipped; move it to one") from None
+    module = sys.modules[job.__module__]
+    if not (names := [name for name, value in vars(module).items() if value is job]):
+        raise ConfigError(
+            f"no name at the top of {file} means this class, {job.__qualname__}, so a worker cannot find it. "
+            "Give it one there, or submit a class that takes parameters"
+        )
+    name = job.__name__ if job.__name__ in names else names[0]
+    if job.__module__ == "__main__" and is_set_in_main_block(Path(file), name):
+        raise ConfigError(f"{name} is set in the main block of {file}, which workers do not run; move it above that")
+    return f"{_marked(Path(file), module.__spec__.name if module.__spec__ else '')}:{name}"
 
 
 def check_params(params: dict[str, Any]) -> dict[str, Any]:
@@ -163,6 +193,9 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     spec = _spec(config, blocks)
     inherits: Variables = "new" if config.variables else "changed"
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=inherits)
+    spec = structs.replace(spec, import_folders=chosen.import_folders)
+    if "PYTHONPATH" in variables:
+        environment = structs.replace(environment, variables=variables | first_build.python_path(variables))
     imports = outside_imports(chosen, built.seen)
     if python:  # machines report only the packages of their own Ebbtide; workers compare these
         used = packages.providing({*imports, "numpy"}, python.folders)
@@ -239,18 +272,37 @@ def as_file(target: str) -> str:
     source, name = split_target(target)
     if source.endswith(".py"):
         return target
-    for file in (Path(*source.split("."), "__init__.py"), Path(source.replace(".", "/") + ".py")):
-        if file.is_file() and source not in sys.stdlib_module_names and not source.startswith("ebbtide."):
-            return f"{Path.cwd()}{PACKAGE_MARK}{file}:{name}" if len(file.parts) > 1 else f"{file}:{name}"
-    try:
-        module = importlib.util.find_spec(source)
-    except (ImportError, ValueError):
-        module = None
+    if file := _module_in(Path.cwd(), source):
+        return f"{file}:{name}"
     if source in sys.stdlib_module_names:
         raise ConfigError(f"{source} is a module of Python's own; name a file of yours as {source}.py:{name}")
-    if module is None or module.origin is None:
-        raise ConfigError(f"there is no module called {source}; name a job as FILE.py:Class or package.module:Class")
-    return f"{module.origin}:{name}"
+    top, *inner = source.split(".")
+    with suppress(ImportError, ValueError):
+        if spec := importlib.util.find_spec(top):  # asked for the whole name, it would run the package's code here
+            places = spec.submodule_search_locations
+            files = [_file_of(Path(place, *inner)) for place in places] if places else [] if inner else [spec.origin]
+            if found := next(filter(None, files), None):
+                return f"{_marked(Path(found), source)}:{name}"
+    raise ConfigError(f"there is no module called {source}; name a job as FILE.py:Class or package.module:Class")
+
+
+def _module_in(folder: Path, module: str) -> str | None:
+    if not module or module in sys.stdlib_module_names or module.startswith("ebbtide."):
+        return None
+    file = _file_of(folder.joinpath(*module.split(".")))
+    return file and _marked(Path(file), module)
+
+
+def _file_of(module: Path) -> str | None:
+    return next(filter(os.path.isfile, [f"{module}/__init__.py", f"{module}.py"]), None)
+
+
+def _marked(file: Path, module: str) -> str:
+    """The path of a module's file, marked so that a worker imports it within its package, if it has one."""
+    names = module.split(".") + ["__init__"] * (file.stem == "__init__")
+    if len(names) == 1 or names[0] == "ebbtide" or list(file.with_suffix("").parts[-len(names) :]) != names:
+        return str(file)
+    return f"{file.parents[len(names) - 1]}{PACKAGE_MARK}{Path(*file.parts[-len(names) :])}"
 
 
 def _limits(config: JobConfig, blocks: int) -> Limits:

@@ -249,7 +249,16 @@ def check(
     workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
     shown, exact = pack(params or {})
     limits = Limits(workers, 1, workers)
-    spec = JobSpec("check", chosen.entry, shown, built.blocks, limits, "fixed", exact_params=exact)
+    spec = JobSpec(
+        "check",
+        chosen.entry,
+        shown,
+        built.blocks,
+        limits,
+        "fixed",
+        exact_params=exact,
+        import_folders=chosen.import_folders,
+    )
     with (
         tempfile.TemporaryDirectory(prefix="ebbtide-check-", dir=visible_temporary()) as scratch,
         tempfile.TemporaryFile() as archive,

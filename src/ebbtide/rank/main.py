@@ -152,7 +152,7 @@ class Rank:
         raise ValueError(f"a rank has no order {order!r}")
 
     def _load(self, order: messages.Start, params: dict[str, Any]) -> Job:
-        program, watch = Program(order.folder, order.entry).enter(), take_watch(params)
+        program, watch = Program(order.folder, order.entry, order.import_folders).enter(), take_watch(params)
         if not watch:
             self._inputs.use(InputsFromWorker(self._channel, program.folder, program.file.parent))
             return program.build(params)

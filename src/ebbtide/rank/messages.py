@@ -40,6 +40,7 @@ class Start(_Message, frozen=True):
     entry: str  # as in `JobSpec`
     # For `ebbtide.shared`: a folder that all of the attempt's ranks on this machine see, and that is never saved.
     shared_folder: str | None = None
+    import_folders: dict[str, str] = {}  # as in `JobSpec`
 
 
 class StartCopy(_Message, frozen=True):

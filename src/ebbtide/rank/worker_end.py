@@ -87,7 +87,8 @@ class WorkerEnd:
     def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None) -> None:
         """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
         self.folder = folder
-        self.order(messages.Start(folder, spec.entry, shared_folder), [values.dumps(params.unpack(spec))])
+        start = messages.Start(folder, spec.entry, shared_folder, spec.import_folders)
+        self.order(start, [values.dumps(params.unpack(spec))])
 
     def adopt(
         self, state: Buffer, variables: Buffer | None, constant: Buffer | None, inherits: Variables | None = None

@@ -1,18 +1,34 @@
-"""Builds a job once, in a fresh process, before it is shipped. That finds its mistakes before a machine is paid for."""
+"""Builds a job once, in a fresh process, before it is shipped. That finds its mistakes before a machine is paid for.
 
+The build runs in a copy of the user's files. The modules that it loads there are those that are shipped and run.
+"""
+
+import atexit
+import logging
 import os
 import sys
-from collections.abc import Iterable, Mapping
+import tempfile
+from collections.abc import Iterable, Mapping, Sequence
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-from ebbtide.job.inputs import InputFile, LocalFiles, use_source
-from ebbtide.job.loading.program import Program, is_within, lies_in
-from ebbtide.job.loading.project import Plan, SeenImports, plan
+from ebbtide.base.folders import remove_tree
+from ebbtide.base.userfiles import exiting_on_termination
+from ebbtide.job.api import JobError
+from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
+from ebbtide.job.loading.program import MAIN_NAMES
+from ebbtide.job.loading.project import Plan, SeenImports, check_bundles, plan
+from ebbtide.job.loading.trial_copy import TrialCopy
+from ebbtide.job.loading.trial_program import TrialProgram
 from ebbtide.job.process import fresh
+
+log = logging.getLogger(__name__)
+
+_MOST_NAMED = 5
 
 
 class BuildReport(Struct, frozen=True):
@@ -23,6 +39,8 @@ class BuildReport(Struct, frozen=True):
     seen: SeenImports
     inputs: list[InputFile]
     state_only: bool
+    looked_at: set[Path]  # as in `TrialCopy`
+    read: set[Path]
 
 
 def build(
@@ -35,37 +53,94 @@ def build(
 ) -> tuple[Plan, BuildReport]:
     """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
-    first = plan(target, include)
-    shipped = set(first.files)
-    unshipped = [file.stem for file in first.file.parent.glob("*.py") if file not in shipped]
-    built = fresh.call(
-        partial(_build_here, first.root, first.entry, dict(params), set(optional), unshipped),
-        first.root,
-        variables=variables,
-        python=python,
-    )
-    return plan(target, include, built.seen), built
+    attempt = partial(_build_in_copy, dict(params), set(optional), {**variables, **python_path(variables)}, python)
+    built = attempt(plan(target, include), sees_all=True)
+    chosen = plan(target, include, built.seen)
+    check_bundles(chosen, built.seen)
+    unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
+    if found := unshipped & {Path(one.path).resolve() for one in built.inputs}:
+        advice = (
+            f"the job looks for the files of its inputs, such as {min(found)}, and a block's directory lacks those. "
+            "Name them in the code or in a parameter, and do not test whether they exist"
+        )
+        try:
+            again = attempt(chosen, sees_all=False)
+        except JobError as error:
+            raise JobError(f"{advice}. Without them, {error}") from None
+        if _outline(again) != _outline(built):
+            raise JobError(advice)
+    _name("The build has read files that the blocks will lack", built.read.difference(chosen.files), chosen)
+    _name("These hidden files are not shipped", chosen.hidden, chosen)
+    return chosen, built
 
 
-def _build_here(
-    root: Path, entry: str, params: dict[str, Any], optional: set[str], unshipped: list[str]
+def python_path(variables: Mapping[str, str]) -> dict[str, str]:
+    """The job's PYTHONPATH, if it has one, with the absolute paths that Python would make of it here."""
+    value = (os.environ | variables).get("PYTHONPATH")
+    return {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, value.split(os.pathsep)))} if value else {}
+
+
+def _outline(built: BuildReport) -> tuple[int, set[tuple[tuple[str, ...], str | None]]]:
+    return built.blocks, {(one.names, one.dataset) for one in built.inputs}
+
+
+def _name(what: str, paths: Iterable[Path], chosen: Plan) -> None:
+    if names := sorted(os.path.relpath(path, chosen.file.parent) for path in paths):
+        more = f" and {len(names) - _MOST_NAMED:,} more" if names[_MOST_NAMED:] else ""
+        log.warning("%s, unless --include names them: %s%s", what, ", ".join(names[:_MOST_NAMED]), more)
+
+
+def _build_in_copy(
+    params: dict[str, Any], optional: set[str], variables: Mapping[str, str], python: str, chosen: Plan, sees_all: bool
 ) -> BuildReport:
-    users_folder = Path.cwd()
-    program = Program(root, entry, unshipped).enter()
-    files = LocalFiles([program.file.parent, users_folder])
-    use_source(files)
-    path_before, modules_before = set(sys.path), set(sys.modules)
-    job = program.build(params, optional)
-    # A folder that the job puts on its path is part of its project if it lies nearby, as ../lib does.
-    nearby = [folder for folder in (program.import_root.parent, users_folder) if folder.name]
-    added = [Path(os.path.abspath(folder)) for folder in sys.path if folder not in path_before]
-    folders = [folder for folder in added if any(is_within(folder, top) for top in nearby)]
-    homes = [program.import_root, *folders]
-    modules = {
-        name.partition(".")[0]
-        for name, module in sys.modules.copy().items()
-        if name not in modules_before and any(lies_in(module, home) for home in homes)
-    }
-    installed = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before} - modules
-    seen = SeenImports(sorted(modules), [str(folder) for folder in folders], sorted(installed))
-    return BuildReport(job.blocks, list(program.params), seen, list(files.opened), job.state_only is True)
+    with exiting_on_termination(), ExitStack() as cleanup:
+        top = Path(tempfile.mkdtemp(prefix="ebbtide-build-")).resolve()
+        cleanup.callback(remove_tree, top)
+        root = TrialCopy(top).place_of(chosen.root)
+        try:
+            built = fresh.call(partial(_build_here, top, chosen, params, optional, sees_all), root, variables, python)
+        except JobError as error:
+            error.args = (str(error).replace(str(top), ""),)
+            raise
+        if any(Path(one.path).is_relative_to(top) for one in built.inputs):  # which have yet to be uploaded
+            atexit.register(cleanup.pop_all().close)
+    return built
+
+
+def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[str], sees_all: bool) -> BuildReport:
+    copy = TrialCopy(top)
+    inputs = _Inputs(copy, [chosen.file.parent, Path.cwd()])
+    program = TrialProgram(chosen, copy).enter()
+    use_source(inputs)
+    if sees_all:
+        copy.watch()
+    modules_before = set(sys.modules)
+    try:
+        job = program.build(params, optional)
+    except JobError as error:
+        if isinstance(error.__cause__, OSError):
+            error.args = (f"{error}\nThe job is built in a copy of its shipped files; --include ships more.",)
+        raise
+    program.note_modules()
+    loaded = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before}
+    seen = structs.replace(program.seen, installed=sorted(loaded.difference(program.seen.modules, MAIN_NAMES)))
+    state_only = job.state_only is True
+    return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, copy.looked_at, copy.read)
+
+
+class _Inputs:
+    """Opens the originals of a job's inputs, unless the job has written them itself. See `LocalFiles` for `folders`."""
+
+    def __init__(self, copy: TrialCopy, folders: Sequence[Path]) -> None:
+        self._copy, self._originals, self._written = copy, LocalFiles(folders), LocalFiles([copy.place_of(folders[0])])
+
+    def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
+        if self._copy.was_written(os.path.join(cwd, path)):
+            return self._written.open(path, dataset, cwd)
+        return self._originals.open(self._copy.original_of(path), dataset, self._copy.original_of(cwd))
+
+    def opened(self) -> list[InputFile]:
+        return [
+            structs.replace(one, names=tuple(map(self._copy.original_of, one.names)))
+            for one in (*self._originals.opened, *self._written.opened)
+        ]

@@ -2,7 +2,9 @@
 
 import ast
 import gc
+import symtable
 import threading
+from pathlib import Path
 
 _PARSING = threading.Lock()  # held while the garbage collector is switched off
 
@@ -20,3 +22,13 @@ def parse(source: str | bytes, name: str = "<unknown>") -> ast.Module:
         finally:
             if was_enabled:
                 gc.enable()
+
+
+def is_set_in_main_block(script: Path, name: str) -> bool:
+    """Whether the script's `if __name__ == "__main__":` block gives the global a value."""
+    for node in parse(script.read_bytes(), str(script)).body:
+        if isinstance(node, ast.If) and ast.unparse(node.test) in ("__name__ == '__main__'", "'__main__' == __name__"):
+            table = symtable.symtable("\n".join(map(ast.unparse, node.body)), str(script), "exec")
+            if name in table.get_identifiers() and table.lookup(name).is_assigned():
+                return True
+    return False

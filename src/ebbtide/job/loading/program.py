@@ -17,7 +17,7 @@ import pkgutil
 import sys
 from collections.abc import Collection, Iterable, Mapping
 from functools import partial
-from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, SourceFileLoader
+from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import ModuleType
 from typing import Any, Self
@@ -27,7 +27,8 @@ from ebbtide.job.construction import unrecorded
 from ebbtide.job.loading.parsing import parse
 
 PACKAGE_MARK = "/./"
-_MAIN_NAMES = ("__main__", "__mp_main__")  # the second is what multiprocessing's processes call the main module
+BESIDE_REAL_FILE = ""  # among a job's `import_folders`, that of the file to which its script is a link
+MAIN_NAMES = ("__main__", "__mp_main__")  # the second is what multiprocessing's processes call the main module
 
 
 def split_target(target: str) -> tuple[str, str]:
@@ -61,8 +62,14 @@ def is_within(path: Path, folder: Path) -> bool:
 class Program:
     """A job's code, which takes over the process that enters it."""
 
-    def __init__(self, folder: str | os.PathLike[str], entry: str, unshipped: Iterable[str] = ()) -> None:
-        """`unshipped` names modules in the job's folder that a worker would not have."""
+    def __init__(
+        self,
+        folder: str | os.PathLike[str],
+        entry: str,
+        import_folders: Mapping[str, str] = {},
+        unshipped: Iterable[str] = (),
+    ) -> None:
+        """See `JobSpec` for `import_folders`. `unshipped` names modules beside the job that a worker would not have."""
         self._source, self._class_name = split_target(entry)
         self.folder = Path(os.path.abspath(folder))
         self.file = self.folder / self._source
@@ -74,18 +81,24 @@ class Program:
         self.import_root = self.file.parents[len(parts) - 1] if parts else self.file.parent
         # A module of a package may still import its neighbours as a script would, if nothing else has their names.
         self._path = [str(self.import_root), *sys.path, *([str(self.file.parent)] if parts else [])]
+        self._copies = {entry: os.path.normpath(self.folder / place) for entry, place in import_folders.items()}
+        first = [self._copies.pop(BESIDE_REAL_FILE)] if BESIDE_REAL_FILE in self._copies else []
+        self._path[:0] = first
         # The job's own file may have any name, such as random.py, without hiding the installed module of that name.
-        yielding = {*unshipped, *([] if parts else [self.file.stem])}
+        self._never_hidden = {"ebbtide", *([] if parts else [self.file.stem])}
+        yielding = {*unshipped, *self._never_hidden} - {"ebbtide"}
         self._installed = {name: spec for name in yielding if name.isidentifier() and (spec := find_installed(name))}
         # Other files hide installed modules as they always do, even those that Ebbtide has imported for itself.
-        local = {module.name for module in pkgutil.iter_modules([str(self.import_root)])} - yielding - {"ebbtide"}
-        self._hiding = {
-            name for name in local if not (BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
-        }
+        self._hiding = {module.name for module in pkgutil.iter_modules([*first, str(self.import_root)])} - yielding
 
-    def find_spec(self, name: str, *_: object) -> ModuleSpec | None:
+    def find_spec(self, name: str, path: object = None, *_: object) -> ModuleSpec | None:
         """Called by the import system, ahead of any search of the path."""
-        return self._installed.get(name)
+        if name in self._installed or path is not None or not self._copies or _is_inside_python(name):
+            return self._installed.get(name)
+        # `sys.path` itself is left alone, since the job may be about to take its folder off again.
+        spec = PathFinder.find_spec(name, self._with_copies(sys.path))
+        places = [spec.origin or "", *(spec.submodule_search_locations or ())] if spec else []
+        return spec if any(Path(place).is_relative_to(self.folder) for place in places) else None
 
     def enter(self) -> Self:
         """Gives the process the program's working directory, import path, arguments and empty standard input."""
@@ -94,10 +107,33 @@ class Program:
         sys.path, sys.argv, sys.orig_argv = self._path, [str(self.file)], [sys.executable, str(self.file)]
         if not _is_empty(sys.stdin):
             sys.stdin = io.TextIOWrapper(io.BytesIO())
-        hidden = [name for name in sys.modules.copy() if name.partition(".")[0] in {*self._hiding, *_MAIN_NAMES}]
-        for name in hidden:
-            del sys.modules[name]
+        for name in MAIN_NAMES:
+            sys.modules.pop(name, None)
+        self._hide(self._hiding)
+        self._lead_children_to_copies()
         return self
+
+    def _hide(self, names: set[str]) -> None:
+        """Makes these top-level names mean the job's own modules."""
+        names = {name for name in names - self._never_hidden if name and not _is_inside_python(name)}
+        self._installed = {name: spec for name, spec in self._installed.items() if name not in names}
+        for name, module in sys.modules.copy().items():
+            if name.partition(".")[0] in names and not lies_in(module, self.folder):
+                del sys.modules[name]
+
+    def _with_copies(self, path: Iterable[str]) -> list[str]:
+        """The import path, with each shipped folder ahead of its original."""
+        entries: list[str] = []
+        for entry in path:
+            copy = self._copies.get(os.path.normpath(entry)) if isinstance(entry, str) else None
+            entries += [copy, entry] if copy and copy not in entries else [entry]
+        return entries
+
+    def _lead_children_to_copies(self) -> None:
+        """A process pool takes over `sys.path`, and any other Python reads PYTHONPATH."""
+        sys.path[:] = self._with_copies(sys.path)
+        if self._copies and (folders := os.environ.get("PYTHONPATH")):
+            os.environ["PYTHONPATH"] = os.pathsep.join(self._with_copies(folders.split(os.pathsep)))
 
     def build(self, params: Mapping[str, Any], optional: Collection[str] = ()) -> Job:
         """Imports the job's file and calls its class. Call `enter` first. Raises JobError.
@@ -106,14 +142,14 @@ class Program:
         """
         multiprocessing.set_start_method(None, force=True)  # which a program may set only once
         with unrecorded():
-            return self._build(params, optional)
+            job = self._build(params, optional)
+        self._lead_children_to_copies()
+        return job
 
     def _build(self, params: Mapping[str, Any], optional: Collection[str]) -> Job:
         source, name = os.path.normpath(self._source), self._class_name
-        try:
-            module = self._import_module() if self._module_name else run_as_main(str(self.file), None)
-        except BaseException as error:
-            raise JobError.caused_by(error, f"{source} failed to load") from error
+        module = self._import()
+        self._lead_children_to_copies()
         jobs = {key: item for key, item in vars(module).items() if isinstance(item, type) and issubclass(item, Job)}
         if name not in jobs:
             others = ", ".join(key for key, item in jobs.items() if item is not Job) or "none"
@@ -126,6 +162,12 @@ class Program:
             raise JobError.caused_by(error, f"{name}({arguments}) failed") from error
         count_blocks(job)
         return job
+
+    def _import(self) -> ModuleType:
+        try:
+            return self._import_module() if self._module_name else run_as_main(str(self.file), None)
+        except BaseException as error:
+            raise JobError.caused_by(error, f"{os.path.normpath(self._source)} failed to load") from error
 
     def _import_module(self) -> ModuleType:
         new_main()  # without a file, so that a process pool's processes do not run it
@@ -145,7 +187,7 @@ def run_as_main(file: str, package: str | None) -> ModuleType:
 
 def new_main() -> ModuleType:
     module = ModuleType("__main__")
-    sys.modules.update(dict.fromkeys(_MAIN_NAMES, module))
+    sys.modules.update(dict.fromkeys(MAIN_NAMES, module))
     return module
 
 
@@ -157,8 +199,12 @@ class _WithoutMainBlock(ast.NodeTransformer):
 
     def visit_Name(self, node: ast.Name) -> ast.expr:
         if node.id == "__name__" and isinstance(node.ctx, ast.Load):
-            return ast.copy_location(ast.Constant(_MAIN_NAMES[1]), node)
+            return ast.copy_location(ast.Constant(MAIN_NAMES[1]), node)
         return node
+
+
+def _is_inside_python(name: str) -> bool:
+    return bool(BuiltinImporter.find_spec(name) or FrozenImporter.find_spec(name))
 
 
 def _public(module: ModuleType, name: str) -> object:

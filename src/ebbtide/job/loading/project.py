@@ -2,19 +2,25 @@
 
 import ast
 import os
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import Struct
 
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
+from ebbtide.job.environment import looks_secret
 from ebbtide.job.loading.ignoring import CREDENTIALS, UNLESS_SPELT
 from ebbtide.job.loading.parsing import parse
-from ebbtide.job.loading.program import PACKAGE_MARK, find_installed, split_target
+from ebbtide.job.loading.program import BESIDE_REAL_FILE, PACKAGE_MARK, find_installed, split_target
+
+_OF_THE_USERS_TOOLS = re.compile(r"\.env(rc|\..*)?|\..*(history|_cache|\.sw.)|\.(DS_Store|ipynb_checkpoints|nfs.*)")
 
 
 class SeenImports(Struct, frozen=True):
@@ -23,6 +29,9 @@ class SeenImports(Struct, frozen=True):
     modules: list[str] = []  # top-level names
     folders: list[str] = []  # that the job added to `sys.path`
     installed: list[str] = []  # the top-level names that it imported from elsewhere
+    files: list[str] = []  # whose code it ran
+    bundles: dict[str, list[str]] = {}  # the value of `BUNDLE` in each of those that is a module
+    entries: dict[str, str] = {}  # the absolute paths by which `sys.path` named any of `folders`
 
 
 @dataclass(frozen=True)
@@ -38,6 +47,14 @@ class Plan:
     added: dict[str, Path] = field(default_factory=dict)  # files from elsewhere, by their names in the bundle
     keeps_times: bool = False  # of the files' last changes
     above: list[Path] = field(default_factory=list)  # folders that are not shipped, but hold something that is
+    import_folders: dict[str, str] = field(default_factory=dict)  # as in `JobSpec`
+    hidden: list[Path] = field(default_factory=list)  # what stays behind, in the folders that were named
+
+
+class Gathered(NamedTuple):
+    files: set[Path]
+    hidden: set[Path]  # as in `Plan`
+    sources: set[Path]  # the folders in which modules were found
 
 
 @dataclass
@@ -45,8 +62,10 @@ class _Needs:
     """What one Python file asks for."""
 
     modules: list[str] = field(default_factory=list)  # dotted names, imported absolutely
+    relatives: list[str] = field(default_factory=list)  # and those imported relatively
     levels: int = 0  # how many packages its relative imports climb
     patterns: list[str] = field(default_factory=list)  # its `BUNDLE` list
+    computes_patterns: bool = False  # that list has further items, which only running the file would reveal
 
 
 def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: SeenImports | None = None) -> Plan:
@@ -62,12 +81,19 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     seen, patterns = seen or SeenImports(), [os.fspath(pattern) for pattern in include]
     given_root, marked, _ = source.rpartition(PACKAGE_MARK)
     package_root = Path(os.path.abspath(given_root or "/")) if marked else _find_package_root(main, needs)
-    files = _gather(main, package_root, patterns, seen)
-    root = Path(os.path.commonpath([package_root or main.parent, *(file.parent for file in files)]))
+    home = package_root or main.parent  # its real path is the one from which `..` leads on
+    main, package_root = home.resolve() / main.relative_to(home), package_root and home.resolve()
+    files, hidden, sources = gather(main, package_root, patterns, seen)
+    moved = {entry: Path(folder) for entry, folder in seen.entries.items() if Path(folder) in sources}
+    if not package_root and main.resolve().parent != main.parent:
+        moved[BESIDE_REAL_FILE] = main.resolve().parent
+    root = Path(os.path.commonpath([package_root or main.parent, *moved.values(), *(file.parent for file in files)]))
     entry = str(main.relative_to(root))
     if package_root:
         entry = "/".join([*package_root.relative_to(root).parts, ".", str(main.relative_to(package_root))])
-    return Plan(root, main, f"{entry}:{name}", sorted(files), sum(file.stat().st_size for file in files))
+    size = sum(file.stat().st_size for file in files)
+    places = {entry: str(folder.relative_to(root)) for entry, folder in moved.items()}
+    return Plan(root, main, f"{entry}:{name}", sorted(files), size, import_folders=places, hidden=sorted(hidden))
 
 
 def outside_imports(chosen: Plan, seen: SeenImports) -> set[str]:
@@ -80,18 +106,52 @@ def outside_imports(chosen: Plan, seen: SeenImports) -> set[str]:
     return {*seen.installed, *({module.partition(".")[0] for module in named} - shipped)}
 
 
+def check_bundles(chosen: Plan, seen: SeenImports) -> None:
+    """Refuses a job that may import a module later whose `BUNDLE` cannot be known without running it."""
+    needs: dict[Path, _Needs] = {}
+    for file in (file for file in chosen.files if file.suffix == ".py"):
+        with suppress(SyntaxError, ValueError, OSError):
+            needs[file] = _read_needs(file)
+    imported = {
+        part for one in needs.values() for module in (*one.modules, *one.relatives) for part in module.split(".")
+    }
+    for file, one in needs.items():
+        name = file.parent.name if file.stem == "__init__" else file.stem
+        if one.computes_patterns and str(file) not in seen.bundles and name in imported:
+            raise JobError(f"{file} computes its BUNDLE, but building the job does not import it; import it at the top")
+
+
 def _read_needs(file: Path) -> _Needs:
+    return _needs_of(file.read_bytes(), str(file))
+
+
+@lru_cache(maxsize=2048)
+def _needs_of(source: bytes, file: str) -> _Needs:
     needs = _Needs()
-    for node in ast.walk(parse(file.read_bytes(), str(file))):
+    for node in ast.walk(parse(source, file)):
         match node:
             case ast.Import(names=aliases):
                 needs.modules += [alias.name for alias in aliases]
             case ast.ImportFrom(module=str(module), names=aliases, level=0):
                 needs.modules += [f"{module}.{alias.name}" for alias in aliases]
-            case ast.ImportFrom(level=level):
+            case ast.ImportFrom(module=relative, names=aliases, level=level):
+                needs.relatives += [f"{relative or ''}.{alias.name}" for alias in aliases]
                 needs.levels = max(needs.levels, level)
-            case ast.Assign(targets=[ast.Name(id="BUNDLE")], value=ast.List(elts=items) | ast.Tuple(elts=items)):
+            case ast.Call(
+                func=ast.Attribute(attr="import_module") | ast.Name(id="import_module" | "__import__"),
+                args=[ast.Constant(value=str(module)), *_],
+            ) if module.partition(".")[0].isidentifier():
+                needs.modules.append(module)
+            case (
+                ast.Assign(targets=[ast.Name(id="BUNDLE")], value=value)
+                | ast.AnnAssign(target=ast.Name(id="BUNDLE"), value=ast.expr() as value)
+                | ast.AugAssign(target=ast.Name(id="BUNDLE"), value=value)
+            ):
+                items = value.elts if isinstance(value, ast.List | ast.Tuple | ast.Set) else []
                 needs.patterns += [str(item.value) for item in items if isinstance(item, ast.Constant)]
+                is_list = any(isinstance(part, ast.List | ast.Tuple | ast.ListComp) for part in ast.walk(value))
+                parts = (part for part in ast.iter_child_nodes(value) if isinstance(part, ast.expr))
+                needs.computes_patterns |= is_list and not all(isinstance(part, ast.Constant) for part in parts)
     needs.modules = [module for module in needs.modules if module.partition(".")[0] != "ebbtide"]
     return needs
 
@@ -102,10 +162,10 @@ def _find_package_root(main: Path, needs: _Needs) -> Path | None:
     depth = min(needs.levels, len(parents) - 1)
     for module in needs.modules:
         top = module.partition(".")[0]
-        if _find_module(top, [main.parent]):
+        if find_module(top, [main.parent]):
             continue
         for height, folder in enumerate(parents[1:], start=1):
-            if height > depth and (found := _find_module(top, [folder])) and _holds(found, module):
+            if height > depth and (found := find_module(top, [folder])) and _holds(found, module):
                 # The job imports either its own package, or something from the folder where the user stands.
                 installed = find_installed(top)
                 elsewhere = installed is not None and not Path(str(installed.origin)).is_relative_to(found)
@@ -117,7 +177,7 @@ def _find_package_root(main: Path, needs: _Needs) -> Path | None:
     return parents[depth] if depth else None
 
 
-def _find_module(name: str, folders: Sequence[Path]) -> Path | None:
+def find_module(name: str, folders: Sequence[Path]) -> Path | None:
     """The file or package folder that `import name` would find in these folders."""
     for folder in folders:
         if (folder / name / "__init__.py").is_file():
@@ -133,15 +193,23 @@ def _holds(found: Path, module: str) -> bool:
     if found.is_file() or (found / "__init__.py").is_file():
         return True
     inner = module.split(".")[1:2]
-    return bool(inner and (_find_module(inner[0], [found]) or (found / inner[0]).is_dir()))
+    return bool(inner and (find_module(inner[0], [found]) or (found / inner[0]).is_dir()))
 
 
-def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: SeenImports) -> set[Path]:
+def gather(main: Path, package_root: Path | None, patterns: list[str], seen: SeenImports) -> Gathered:
+    """The job's file, what `patterns` and `seen` name, and all that those ask for in turn."""
     home = package_root or main.parent
-    folders = [home, main.parent, *map(Path, seen.folders)]
+    folders = [home, main.parent, *([] if package_root else [main.resolve().parent]), *map(Path, seen.folders)]
     if main in (private := ClusterFiles(home)):
         raise JobError(f"cannot ship {main}: it lies among a cluster's own files")
-    wanted = [main, *(path for pattern in patterns for path in _match(pattern, [main.parent], home, private))]
+    hidden, sources = set[Path](), set[Path]()
+
+    def named(patterns: Iterable[str], file: Path) -> list[Path]:
+        matches = (path for one in patterns for path in _match(one, [main.parent, file.parent], home, private))
+        return [path for match in matches for path in _files(match, private, hidden, is_top=match == home)]
+
+    wanted = [main, *map(Path, seen.files), *named(patterns, main)]
+    wanted += [path for file, bundle in seen.bundles.items() for path in named(bundle, Path(file))]
     if package_root and ((own := home / main.relative_to(home).parts[0]) / "__init__.py").is_file():
         wanted.append(own)
     modules, searched = list(seen.modules), {"ebbtide"}
@@ -149,7 +217,9 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
     while wanted or modules:
         for top in {module.partition(".")[0] for module in modules} - searched:
             searched.add(top)
-            wanted += [found for folder in folders if (found := _find_module(top, [folder]))]
+            found = {folder: path for folder in folders if (path := find_module(top, [folder]))}
+            wanted += found.values()
+            sources |= found.keys()
         files, wanted, modules = {file for path in wanted for file in _files(path, private)} - chosen, [], []
         chosen |= files
         for file in files:
@@ -158,16 +228,20 @@ def _gather(main: Path, package_root: Path | None, patterns: list[str], seen: Se
             except (SyntaxError, ValueError):  # if the job imports this file, Python reports the mistake
                 continue
             modules += needs.modules
-            for pattern in needs.patterns:
-                wanted += _match(pattern, [main.parent, file.parent], home, private)
+            wanted += named(needs.patterns, file)
             if package_root and needs.levels and file.is_relative_to(home):
                 modules.append(file.relative_to(home).parts[0])
     # A folder whose hidden files were named is not empty.
-    return chosen - {file.parent for file in chosen} - {file for file in chosen if file.resolve() in private.key_files}
+    chosen -= {file.parent for file in chosen} | {file for file in chosen if file.resolve() in private.key_files}
+    return Gathered(chosen, hidden - chosen - {folder for file in chosen for folder in file.parents}, sources)
 
 
 def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFiles) -> list[Path]:
     """What the pattern matches in the first of the folders where it matches anything."""
+    for folder in Path(pattern).parents if os.path.isabs(pattern) else ():
+        if folder.resolve() == home:  # the user may know the job's folder by a link
+            pattern = str(home / Path(pattern).relative_to(folder))
+            break
     if not Path(os.path.abspath(folders[0] / pattern)).is_relative_to(home):
         raise JobError(f"cannot ship {pattern}: it is outside the job's folder, {home}")
     for folder in folders:
@@ -185,15 +259,32 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
     raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
 
 
-def _files(path: Path, private: ClusterFiles) -> Iterator[Path]:
-    """The file itself, or the files and empty folders in a folder, less caches, hidden ones and a cluster's files."""
+def _files(path: Path, private: ClusterFiles, hidden: set[Path] | None = None, is_top: bool = False) -> Iterator[Path]:
+    """The file itself, or the files and empty folders in a folder, less caches and a cluster's files.
+
+    A package goes without its hidden files. A folder that was named has them, but for those that are put in `hidden`:
+    any that may be secret, and all at the top of the project, where tools keep their settings.
+    """
     if path in private or CREDENTIALS.intersection(path.resolve().parts).difference(path.parts):
         return
     if path.is_file():
         yield path
     elif path.is_dir():
-        shown = [child for child in path.iterdir() if not child.name.startswith(".") and child.name != "__pycache__"]
-        if not shown:
+        children = [child for child in path.iterdir() if child.name != "__pycache__"]
+        dotted = (child for child in children if child.name.startswith("."))
+        left_out = {child for child in dotted if hidden is None or is_top or _is_personal(child)}
+        if hidden is not None:
+            hidden |= left_out
+        if len(left_out) == len(children):
             yield path
-        for child in shown:
-            yield from _files(child, private)
+        for child in (child for child in children if child not in left_out):
+            yield from _files(child, private, hidden)
+
+
+def _is_personal(path: Path) -> bool:
+    if path.name in UNLESS_SPELT or _OF_THE_USERS_TOOLS.fullmatch(path.name) or os.path.exists(path / "pyvenv.cfg"):
+        return True
+    if not os.access(path, os.R_OK):
+        return True
+    is_small = path.is_file() and path.stat().st_size < 1 << 16
+    return looks_secret(path.name[1:], (is_small and path.read_text("utf-8", "replace")) or path.name)

@@ -1,0 +1,183 @@
+"""The build at submission changes none of the user's files, and the code that it loads is the code that blocks run."""
+
+import importlib
+import io
+import os
+import sys
+import tempfile
+
+import numpy as np
+import pytest
+
+from ebbtide import JobError
+from ebbtide.base.tomlfile import ConfigError
+from ebbtide.client.submission import JobConfig, as_target, load_job_config, prepare
+from ebbtide.job.loading import first_build, shipping
+from ebbtide.job.loading.project import plan
+from ebbtide.rank.local import LocalRanks
+from tests.job.test_projects import JOB, VALUE
+from tests.job.test_shipping import write
+
+IMPORTS = "import glob, importlib, os, pathlib, pkgutil, runpy, shutil, sqlite3, subprocess, sys, numpy\n"
+CHANGES = [
+    "open(path, 'w').close()",
+    "print('more', file=open(path, 'a'), flush=True); assert open(path).read() == 'keptmore\\n'",
+    "numpy.memmap(path, 'u1', 'r+')[0] = 0",
+    "os.remove(path); assert not os.path.exists(path)",
+    "os.rename(path, path + '.old'); assert open(path + '.old').read() == 'kept'",
+    "os.truncate(path, 1)",
+    "os.chmod(path, 0o600)",
+    "shutil.copy2(path, path + '.copy', follow_symlinks=False)",
+    "os.path.exists(path) and subprocess.run(['sh', '-c', 'echo > $0', path], check=True)",
+]
+
+
+@pytest.fixture
+def project(tmp_path, monkeypatch):
+    (folder := tmp_path / "project").mkdir()
+    monkeypatch.chdir(folder)
+    return folder
+
+
+def contents(folder):
+    return {path: (path.is_file() and path.read_bytes(), path.stat().st_mode) for path in folder.rglob("*")}
+
+
+def result_after_edits(tmp_path, config):
+    """What the job gives, if every file of the project is spoilt while it waits."""
+    submission = prepare(config)
+    for file in tmp_path.rglob("*.py"):
+        file.write_text("def value(): return 250")
+    shipping.unpack(io.BytesIO(submission.code), worker := tmp_path / "worker")
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PYTHONPATH", submission.environment.variables.get("PYTHONPATH", ""))
+        with LocalRanks(1) as ranks:
+            ranks.ends[0].start(submission.spec, str(worker))
+            ranks.setup()
+            return ranks.finish(0).result
+
+
+def test_no_change_that_the_build_makes_reaches_the_users_files(tmp_path, project, monkeypatch):
+    paths = {
+        f"{folder}/{number}": change
+        for folder in (".", "shipped", "unshipped", "link", "../beside")
+        for number, change in enumerate(CHANGES)
+    }
+    (tmp_path / "far").mkdir()
+    (project / "link").symlink_to(tmp_path / "far")
+    lines = [f"path = os.path.join(os.path.dirname(__file__), {path!r}); {change}" for path, change in paths.items()]
+    lines.append("shutil.rmtree('results'); os.mkdir('results')")
+    write(project, dict.fromkeys([*paths, "results/a/b"], "kept") | {"job.py": JOB.format(IMPORTS + "\n".join(lines))})
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    before = contents(tmp_path)
+    first_build.build("job.py:Solver", ["shipped"], {})
+    assert contents(tmp_path) == before
+
+
+def test_blocks_run_the_modules_that_the_build_loaded(tmp_path, project, monkeypatch):
+    ways = {  # a module's file, and code that loads it as `found`
+        "popped/a.py": "sys.path.insert(0, 'popped'); import a as found; sys.path.pop(0)",
+        "absolute/b.py": f"sys.path.insert(0, '{project}/absolute'); import b as found",
+        "both/c.py": f"sys.path.insert(0, '{project}/both/'); import c as found; assert sys.path.pop(0)[-1] == '/'",
+        "wave.py": "found = importlib.import_module('WAVE'.lower())",
+        "sched.py": "found = __import__('SCHED'.lower())",
+        "json.py": "found = importlib.import_module('JSON'.lower())",
+        "on_path/d.py": "import d as found",
+        "relative/e.py": "import e as found",
+        "plugs/f.py": "sys.path += glob.glob('plug*'); found = __import__(next(pkgutil.iter_modules(['plugs']))[1])",
+        "settings/g.py": "found = type('Settings', (), runpy.run_path('settings/g.py'))",
+    }
+    top = "".join(f"{load}\ngot[{file!r}] = found.value()\n" for file, load in ways.items())
+    child = "subprocess.check_output([sys.executable, '-c', 'import d; print(d.value())'])"
+    late = f"def value():\n    import late\n    return got | dict(late=late.value(), child=int({child}))"
+    write(project, dict.fromkeys([*ways, "on_path/late.py"], VALUE))
+    write(project, {"job.py": JOB.format(f"{IMPORTS}got = dict()\n{top}{late}")})
+    monkeypatch.setenv("PYTHONPATH", f"{project}/on_path:relative", prepend=os.pathsep)
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == dict.fromkeys([*ways, "late", "child"], 42)
+
+
+def test_a_linked_script_imports_from_beside_its_real_file(tmp_path, project):
+    job = JOB.format("import model\nBUNDLE = ['case.txt']\ndef value(): return model.value(), open('case.txt').read()")
+    write(tmp_path, {"solver/job.py": job, "solver/model.py": VALUE, "project/model.py": "", "project/case.txt": "a"})
+    (project / "job.py").symlink_to("../solver/job.py")
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == (42, "a")
+
+
+def test_a_job_files_module_is_the_one_beside_it(tmp_path, project):
+    write(tmp_path, {"b/job.toml": 'target = "flow:Solver"', "b/flow.py": "", "project/flow.py": ""})
+    assert plan(load_job_config("../b/job.toml").target).file == tmp_path / "b/flow.py"
+
+
+@pytest.mark.parametrize("by_class", [False, True])
+def test_a_packages_module_runs_after_its_package(tmp_path, project, monkeypatch, by_class):
+    job = JOB.format("import sys\ndef value(): return sys.modules['some_package'].SETTING")
+    write(tmp_path, {"src/some_package/__init__.py": "SETTING = 42", "src/some_package/job.py": job})
+    monkeypatch.syspath_prepend(tmp_path / "src")
+    target = "some_package.job:Solver"
+    if by_class:
+        target = as_target(importlib.import_module("some_package.job").Solver)
+        del sys.modules["some_package"], sys.modules["some_package.job"]
+    assert result_after_edits(tmp_path, JobConfig(target)) == 42
+    assert "some_package" not in sys.modules
+
+
+def test_a_class_is_submitted_by_the_name_that_means_it(project, monkeypatch):
+    factory = "import ebbtide\ndef make():\n    class Solve(ebbtide.Job): pass\n    return Solve\n"
+    write(project, {"factory.py": factory + "Solve, Fourth = make(), make()"})
+    monkeypatch.syspath_prepend(project)
+    module = importlib.import_module("factory")
+    assert as_target(module.Fourth) == f"{project}/factory.py:Fourth"
+    with pytest.raises(ConfigError, match="no name at the top"):
+        as_target(module.make())
+    write(project, {"factory.py": factory + "Solve = make()\nif __name__ == '__main__':\n    Solve = make()"})
+    monkeypatch.setitem(sys.modules, "__main__", sys.modules.pop("factory"))
+    module.Solve.__module__ = "__main__"
+    with pytest.raises(ConfigError, match="set in the main block"):
+        as_target(module.Solve)
+
+
+def test_a_bundle_may_be_computed(project):
+    top = "BUNDLE: list = ['a']\nBUNDLE += [f'{\"b\"}']\nBUNDLE.append(pathlib.Path(__file__).with_name('c'))\n"
+    top += "BUNDLE.extend(glob.glob('d*'))\ndef later(): import helper"
+    shipped = dict.fromkeys("abcde", "") | {"job.py": JOB.format(IMPORTS + top), "helper.py": "BUNDLE: list = ['e']"}
+    write(project, shipped | {"other": ""})
+    assert {file.name for file in first_build.build("job.py:Solver", [], {})[0].files} == shipped.keys()
+    write(project, {"helper.py": "BUNDLE = ['E'.lower()]"})
+    with pytest.raises(JobError, match=r"helper\.py computes its BUNDLE"):
+        first_build.build("job.py:Solver", [], {})
+
+
+@pytest.mark.parametrize("names", ["glob.glob('*.bin')", "filter(os.path.exists, ['a.bin'])"])
+def test_inputs_that_blocks_would_not_find_are_refused(project, names):
+    write(project, {"a.bin": "a", "job.py": JOB.format(f"{IMPORTS}parts = list(map(ebbtide.Input, {names}))")})
+    with pytest.raises(JobError, match=r"looks for the files of its inputs, such as .*/a\.bin"):
+        first_build.build("job.py:Solver", [], {})
+
+
+def test_a_job_may_list_its_folder_and_write_an_input_itself(project):
+    top = "os.listdir(); ebbtide.Input('a.bin'); numpy.save('made.npy', [7]); ebbtide.Input('made.npy')"
+    write(project, {"a.bin": "a", "made.npy": "older", "job.py": JOB.format(IMPORTS + top)})
+    named, made = first_build.build("job.py:Solver", [], {})[1].inputs
+    assert named.path == str(project / "a.bin")
+    assert np.load(made.path).tolist() == [7]
+
+
+def test_an_included_folder_keeps_its_hidden_files_and_what_stays_behind_is_named(project, caplog):
+    shipped = {"job.py": JOB.format("open('settings').read()"), "store/.zattrs": "{}", "store/.index/0": ""}
+    write(project, shipped | {"store/.env": "A=1", "store/.ssh/id": "", "store/.rc": "password=x", "settings": ""})
+    assert first_build.build("job.py:Solver", ["store"], {})[0].files == sorted(project / name for name in shipped)
+    assert [message.rpartition(": ")[2] for message in caplog.messages] == [
+        "settings",
+        "store/.env, store/.rc, store/.ssh",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("line", "message"), [("max_cost = 5", "move it to the top"), ("V = 3.10", "in quotes"), ("N = 1e6", "in quotes")]
+)
+def test_a_line_under_env_that_would_not_do_what_it_says_is_refused(project, line, message):
+    write(project, {"job.toml": 'target = "job.py:Solver"\n[env]\nDT = 0.25\n'})
+    assert load_job_config("job.toml").env == {"DT": 0.25}
+    write(project, {"job.toml": f'target = "job.py:Solver"\n[env]\n{line}\n'})
+    with pytest.raises(ConfigError, match=message):
+        load_job_config("job.toml")
