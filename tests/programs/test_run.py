@@ -120,20 +120,34 @@ def plainly(case, before, script):
     return results[1].decode(), left
 
 
+def run_unseen(start, client, job, case, go, script):
+    """Runs the script while the user's files are hidden, as from a machine of a cloud."""
+    process = start(f'echo ready >&2; {WAIT}; ({script}\ntrue); echo done >&2; GO="$GO.on"; {WAIT}')
+    until_printed(client, job, "ready")
+    hidden = case.parent.rename(case.parent.with_name("hidden"))
+    go.touch()
+    until_printed(client, job, "done")
+    hidden.rename(case.parent)
+    go.with_suffix(".on").touch()
+    return process
+
+
 @pytest.mark.parametrize("is_seen", [True, False], ids=["machines see the user's files", "they do not"])
 def test_drawn_commands_over_links_do_what_they_do_here(start, client, job, case, go, is_seen):
     before, script = drawn_links.scripts(range(40) if is_seen else range(40, 80))
     printed, left = plainly(case, before, script)
-    process = start(f'echo ready >&2; {WAIT}; ({script}\ntrue); echo done >&2; GO="$GO.on"; {WAIT}')
-    until_printed(client, job, "ready")
-    meanwhile = case.parent.rename(case.parent if is_seen else case.parent.with_name("hidden"))
-    go.touch()
-    until_printed(client, job, "done")
-    meanwhile.rename(case.parent)
-    go.with_suffix(".on").touch()
+    process = start(f"{script}\ntrue") if is_seen else run_unseen(start, client, job, case, go, script)
     out, err = process.communicate(timeout=PATIENCE_S)
     assert (process.returncode, out.decode()) == (0, printed), err
     assert contents(case.parent) == left
+
+
+def test_a_file_above_the_directory_that_the_machine_lacks_is_named(start, client, job, case, go):
+    subprocess.run(["sh", "-ec", "mkdir ../results ../.git; echo 5 > ../results/deck"], cwd=case, check=True)
+    script = "set +e; mkdir -p ../results; cat ../results/deck ../nowhere ../.git; echo 1 > ../results/new"
+    err = (process := run_unseen(start, client, job, case, go, script)).communicate(timeout=PATIENCE_S)[1]
+    assert (process.returncode, re.findall(rb"in vain for (\S+),", err)) == (os.EX_IOERR, [b"../results/deck"])
+    assert list(client.files(job)) == ["_parent/results/new"]
 
 
 def test_hard_links_stay_one_file_across_a_suspension(start, client, job, case, go):

@@ -19,9 +19,11 @@ from pathlib import Path
 from msgspec import structs
 
 from ebbtide.base.userfiles import copy_access, overwrite
+from ebbtide.job.loading.ignoring import UNLESS_SPELT
 from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.job.loading.whole_folder import plan_folder
 from ebbtide.snapshot.setup import JOB_FOLDER
+from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, versions_by_path
@@ -112,14 +114,23 @@ class _Update:
                     f"several ranks wrote {self._shown(path)}, each in its own directory; "
                     f"the other parts are beside it, such as {self._shown(name)}"
                 )
-        prefix = f"_/{OTHER_NAMES}/".encode()
-        linked = {
-            tree.rank: [one for one in tree.entries(self._reader) if one.path.startswith(prefix)] for tree in trees
-        }
+        prefix, everything = f"_/{OTHER_NAMES}/".encode(), {tree.rank: tree.entries(self._reader) for tree in trees}
+        self._name_missed([one for own in everything.values() for one in own], entries)
+        linked = {rank: [one for one in own if one.path.startswith(prefix)] for rank, own in everything.items()}
         for other_name, ((rank, entry), *_) in versions_by_path(linked).items():
             path = self._local(os.fsdecode(other_name.replace(prefix, b"_/", 1)))
             self._linked[path] = structs.replace(entry, inode=inodes.setdefault((rank, entry.inode), len(inodes)))
         return {path: entry for path, entry in entries.items() if path not in self._folder.above}
+
+    def _name_missed(self, listed: list[Entry], made: dict[Path, Entry]) -> None:
+        """Tools look for `.git` in every folder above, which is no sign of a missing input."""
+        notes = (entry.target for entry in listed if entry.path.startswith(f"_/{MISSED}".encode()))
+        for path in sorted({self._local(f"_{os.fsdecode(target)}") for target in notes} - made.keys()):
+            if os.path.lexists(path) and UNLESS_SPELT.isdisjoint(path.parts):
+                self._outcome.failures.append(
+                    f"the job looked in vain for {self._shown(path)}, which was not shipped, so its results may be "
+                    "wrong. Put a link to that in the directory"
+                )
 
     def _each(self, step: Callable[[Path, Entry], None], paths: list[Path]) -> None:
         for path in paths:

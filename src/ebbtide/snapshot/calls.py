@@ -14,6 +14,7 @@ from ebbtide.snapshot import (
     listings,
     lost_programs,
     map_origins,
+    missed_files,
     node_calls,
     own_kills,
     plain,
@@ -118,6 +119,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         registers.number, registers.result = -1, -errno.ENOENT
         return task.set_registers(registers)
     node_calls.tell(tree, name, arguments, paths)
+    missed_files.note(tree, name, arguments, paths)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)
         if first != second:  # the same on every host, whatever its mode and its file systems

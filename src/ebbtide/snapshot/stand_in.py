@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 ABOVE_MEMBER = ".ebbtide-above"  # of a bundle: the user's folders that were not shipped, but hold something that was
+MISSED = ".ebbtide-missed-"  # begins the name of each note of `missed_files.py`
 # A machine's programs need the machine's own libraries, even if a shipped link has brought one of the same name.
 _SYSTEM_FOLDERS = ("/usr/", "/lib/", "/lib64/", "/bin/", "/sbin/", "/etc/")
 
@@ -26,6 +27,7 @@ class StandIn:
         self.directory = max(names, key=lambda name: (cwd.endswith(name), len(name)))  # its real path
         # The user's folder that the bundle stands for, and the copy of that. An older bundle is the directory alone.
         self.origin, self.copy = ("", cwd.removesuffix(self.directory)) if above else (self.directory, cwd)
+        self.real_copy = os.path.realpath(self.copy)
 
     def is_the_jobs(self, path: str) -> bool:
         """Whether this path of the user's was shipped, or has been made in the copy."""
@@ -33,6 +35,16 @@ class StandIn:
         return f"{path}/".startswith(f"{self.origin}/") and any(
             os.path.lexists(folder + below) for folder in (self.shipped, self.copy)
         )
+
+    def missed(self, host: str) -> str | None:
+        """The user's path for a name above the shipped files that is not in the copy, and that the user may have."""
+        if not (self.above and host.startswith(f"{self.real_copy}/")):
+            return None
+        path = top = host.removeprefix(self.real_copy)
+        while top.rpartition("/")[0] not in self.above:
+            top = top.rpartition("/")[0]
+        is_known = top == self.directory or any(map(os.path.lexists, (self.directory, self.shipped + top, host)))
+        return None if is_known else path
 
     def is_on_the_way(self, path: str) -> bool:
         """Whether a path may pass through this folder of the user's even on a machine that lacks it."""

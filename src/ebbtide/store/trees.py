@@ -19,6 +19,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.job.loading.shipping import OTHER_NAMES
+from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.blobs import Objects
 from ebbtide.store.chunks import INLINE_VALUE_BYTES, ChunkReader, ChunkWriter, Span, put_chunked
 from ebbtide.store.files import ABOVE, StoredFile
@@ -27,7 +28,7 @@ PIECE_BYTES = 1 << 20  # files are compared, journalled and stored in pieces of 
 SHARED = -1  # in place of a rank: the tree that all ranks share
 ELSEWHERE = -2  # in place of a rank: files outside the job's directory, by absolute path and without their contents
 TEMPORARY = "tmpdir"  # at the top of a tree; it holds a folder for each rank of a program, which is its TMPDIR
-_NO_RESULT = re.compile(f"({TEMPORARY}|_/{re.escape(OTHER_NAMES)})(/|$)".encode())
+_NO_RESULT = re.compile(f"({TEMPORARY}|_/{re.escape(OTHER_NAMES)})(/|$)|_/{re.escape(MISSED)}".encode())
 
 
 class Entry(Struct, frozen=True, array_like=True):
