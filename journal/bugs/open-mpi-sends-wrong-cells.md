@@ -9,8 +9,8 @@ second start of `MPI_Bsend_init` failed, early messages filled memory, and conda
 **Cause.** Ebbtide put Open MPI on its `cm` layer, which its `mpiexec` does not choose on such hosts, and which has these faults. The library
 also exported only seven of libfabric's functions.
 
-**Fix.** Open MPI runs on `ob1`, over plain sends and receives, and the library exports all of libfabric's names. Long messages now go in
-parts of 4 KiB, which is slower. The new test then showed four more faults:
+**Fix.** Open MPI runs on `ob1`, over plain sends and receives, and the library exports all of libfabric's names. Its fragments are enlarged to 64 KiB,
+since with 4 KiB a tester's program that sent before it received deadlocked. The new test then showed four more faults:
 
 - `MPI_Accumulate` into a subarray's row changed the first row. `open_mpi_windows.c` applies it at the right cells.
 - A long `MPI_Get_accumulate` on a target with gaps overran the heap. It is refused by name. Open MPI's own `mpiexec` gave wrong cells in

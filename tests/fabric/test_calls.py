@@ -46,6 +46,12 @@ def test_ranks_contend_for_one_cell_of_a_window(build, wrapper):
     assert run_ranks([build("rare_calls.c", compiler=wrapper), "contend"], 4, machines=2) == ["done\n"] * 4
 
 
+@pytest.mark.parametrize("wrapper", ["mpicc.mpich", OPEN_MPI_4])
+@pytest.mark.parametrize("name", ["send_first", "start_all", "meet_in_finalize"])
+def test_a_rare_call_works_under_both(build, wrapper, name):
+    assert run_ranks([build("rare_calls.c", compiler=wrapper), name], 2, machines=2) == ["done\n"] * 2
+
+
 def test_a_get_accumulate_that_open_mpi_would_spoil_is_refused(build):
     with Ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "get_accumulate"], 2) as ranks:
         ranks.place([0, 0])

@@ -15,6 +15,7 @@ CALLS = "recv", "probe", "wait"
 def test_only_a_program_in_which_nobody_goes_on_is_deadlocked(start_cluster, tmp_path, mpi):
     build(Path(__file__).with_name("waiters.c"), tmp_path / "waiters", f"mpicc.{mpi}")
     sound = [*zip(CALLS, ["thread", "sleeper", "child"], strict=True), *product(["fence", "lock"], ["itself"])]
+    sound.append(("recv", "elder"))
     with start_cluster().client() as client:
 
         def start(call, who, ranks):

@@ -1,6 +1,7 @@
 /* waiters CALL WHO SECONDS: each rank waits in CALL for its neighbour, which sends only once WHO has spent that time.
  * If WHO is `nobody`, two threads wait for ever. If it is `itself`, the rank repeats CALL alone, with next to no work. */
 #include <mpi.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdlib.h>
 #include <string.h>
@@ -24,6 +25,8 @@ static void* listen(void* unused) {
     return NULL;
 }
 
+static void* pause_in_poll(void* unused) { return poll(NULL, 0, 1000 * seconds), NULL; }
+
 static void compute(void) {
     for (time_t end = time(NULL) + seconds; time(NULL) < end;) {}
 }
@@ -40,6 +43,8 @@ static void repeat_alone(void) {
 
 int main(int count, char** arguments) {
     call = arguments[1], who = arguments[2], seconds = atoi(arguments[3]);
+    pthread_t elder;
+    if (IS(who, "elder")) pthread_create(&elder, NULL, pause_in_poll, NULL);
     MPI_Init_thread(NULL, NULL, IS(who, "itself") ? MPI_THREAD_SINGLE : MPI_THREAD_MULTIPLE, &(int){0});
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
@@ -49,6 +54,7 @@ int main(int count, char** arguments) {
     pthread_create(&listener, NULL, listen, NULL);
     if (IS(who, "nobody")) listen(NULL);
     if (IS(who, "thread")) compute();
+    if (IS(who, "elder")) pthread_join(elder, NULL);
     if (IS(who, "sleeper")) sleep(seconds);
     if (IS(who, "child") && !fork()) compute(), _exit(0);
     wait(NULL);

@@ -9,10 +9,11 @@ from pathlib import Path
 from ebbtide.base import linux
 
 KEEPER = b"ebbtide-keeper"  # the message library's own thread
+_EVENT_LOOP = b"ebbtide-mpi"  # Open MPI's, which listens for a launcher that it does not have
 
 _CALLS = {
-    "x86_64": {202: "futex", 271: "ppoll"} | dict.fromkeys([7, 23, 219, 232, 270, 281, 441], "poll"),
-    "aarch64": {98: "futex", 73: "ppoll"} | dict.fromkeys([22, 72, 128, 441], "poll"),
+    "x86_64": {202: "futex", 271: "ppoll"},
+    "aarch64": {98: "futex", 73: "ppoll"},
 }.get(platform.machine(), {})
 _FUTEX_WAIT, _FUTEX_PRIVATE = 0, 128
 
@@ -29,7 +30,8 @@ def is_stuck(pids: list[int], heeds_sleepers: bool = True) -> bool:
             if ["running"] in calls:
                 return False
             names = list(map(linux.thread_name, threads))
-            if heeds_sleepers and KEEPER in names and not _only_wait(calls, names.index(KEEPER)):
+            programs = [call for call, name in zip(calls, names, strict=True) if name not in (KEEPER, _EVENT_LOOP)]
+            if heeds_sleepers and KEEPER in names and not _only_wait(programs):
                 return False
     except (FileNotFoundError, ProcessLookupError):
         return False
@@ -38,21 +40,17 @@ def is_stuck(pids: list[int], heeds_sleepers: bool = True) -> bool:
     return True
 
 
-def _only_wait(calls: list[list[str]], keeper: int) -> bool:
-    """`calls` has each thread's system call and its arguments, oldest thread first."""
+def _only_wait(calls: list[list[str]]) -> bool:
+    """`calls` has each thread's system call and its arguments."""
     naps = 0
-    for index, (number, *words) in enumerate(calls):
+    for number, *words in calls:
         match _CALLS.get(int(number)), [int(word, 16) for word in words]:
-            case _ if index == keeper:
-                pass
             case "futex", [_, operation, value, 0, *_] if operation & _FUTEX_PRIVATE or value > 2:
                 pass  # it waits without a time limit, for a lock of this process or for the thread with that id
             case "futex", [_, operation, 1, *_] if operation == _FUTEX_WAIT:
                 naps += 1
             case "ppoll", [_, 1, time_limit, *_] if time_limit:
                 naps += 1
-            case (("poll" | "ppoll"), _) if 0 < index < keeper:
-                pass  # an event loop that MPI began as it started
             case _:
                 return False
     return naps == 1

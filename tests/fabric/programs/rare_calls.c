@@ -78,6 +78,43 @@ static void contend(void) {
     assert(rank || cells[0] == 200 * ranks);
 }
 
+/* The standard calls this unsafe, but it works between machines under each `mpiexec`. */
+static void send_first(void) {
+    cells[7999] = rank;
+    MPI_Send(cells, 8000, MPI_LONG, !rank, 0, MPI_COMM_WORLD);
+    MPI_Recv(results, 8000, MPI_LONG, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    assert(results[7999] == !rank);
+}
+
+/* The sends start in order, though their communicator has been freed. */
+static void start_all(void) {
+    MPI_Comm pair;
+    MPI_Request requests[4];
+    long sent[] = {1, 2};
+    MPI_Buffer_attach(cells, sizeof cells);
+    MPI_Comm_dup(MPI_COMM_WORLD, &pair);
+    for (int i = 0; i < 2; i++) {
+        MPI_Recv_init(&results[i], 1, MPI_LONG, !rank, 0, pair, &requests[i]);
+        (i ? MPI_Bsend_init : MPI_Send_init)(&sent[i], 1, MPI_LONG, !rank, 0, pair, &requests[2 + i]);
+    }
+    MPI_Comm_free(&pair);
+    MPI_Startall(4, requests);
+    MPI_Waitall(4, requests, (MPI_Status[4]){0});
+    for (int i = 0; i < 4; i++) MPI_Request_free(&requests[i]);
+    assert(results[0] == 1 && results[1] == 2);
+}
+
+static int meet(MPI_Comm all, int key, void* value, void* state) { return MPI_Barrier(all); }
+
+static void meet_in_finalize(void) {
+    int key;
+    MPI_Request request;
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, meet, &key, NULL);
+    MPI_Comm_set_attr(MPI_COMM_WORLD, key, NULL);
+    if (rank) usleep(200000), MPI_Recv(cells, CELLS, MPI_LONG, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    else MPI_Isend(cells, CELLS, MPI_LONG, 1, 0, MPI_COMM_WORLD, &request), MPI_Request_free(&request);
+}
+
 static void sessions(void) {
 #if MPI_VERSION >= 4
     for (int stage = 1, sum; stage <= 3; stage++) {
@@ -101,7 +138,8 @@ int main(int count, char** arguments) {
     if (!DO(sessions)) {
         MPI_Init(NULL, NULL);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-        assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate));
+        assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
+               DO(start_all) || DO(meet_in_finalize));
         MPI_Finalize();
     }
     puts("done");

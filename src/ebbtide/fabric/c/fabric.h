@@ -82,8 +82,11 @@ bool is_too_late_to_cancel(const struct binding* mpi, const int* request);
 void see_freed_request_through(const struct binding* mpi);
 void serve_older_bindings(void);
 void note_operation(void* function, int commutes, int* handle);
-int make_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
-int start_buffered_sends(const struct binding* mpi, int count, void** requests);
+extern int64_t added_fragment_bytes; /* a plain receive of Open MPI has this much more room than it says */
+void before_attribute(const struct binding* mpi, int communicator);
+bool has_buffered_sends(void);
+void replace_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
+int start_in_order(const struct binding* mpi, int count, void** requests);
 void forget_buffered_send(const struct binding* mpi, void** request);
 void check_get_accumulate(const struct binding* mpi, int rank, int count, void* type, void* operation, void* window);
 bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */

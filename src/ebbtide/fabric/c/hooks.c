@@ -96,9 +96,10 @@ BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b),
 CHECKED(Get_accumulate) CHECKED(Rget_accumulate)
 
 BOTH_HOOKS(Op_create, note_operation((void*)a, b, (int*)c), )
-BOTH_HOOKS(Bsend_init, if (mpi->open_mpi_world) return make_buffered_send(mpi, (word[]){a, b, c, d, e, f}, (void*)g), )
-BOTH_HOOKS(Start, int error = start_buffered_sends(mpi, 1, (void*)a); if (error) return error, )
-BOTH_HOOKS(Startall, int error = start_buffered_sends(mpi, a, (void*)b); if (error) return error, )
+BOTH_HOOKS(Bsend_init, , if (!result) replace_buffered_send(mpi, (word[]){a, b, c, d, e, f}, (void*)g))
+BOTH_HOOKS(Start, if (has_buffered_sends() && a) return start_in_order(mpi, 1, (void*)a), )
+BOTH_HOOKS(Startall, if (has_buffered_sends() && b) return start_in_order(mpi, a, (void*)b), )
+BOTH_HOOKS(Comm_set_attr, before_attribute(mpi, a), ) BOTH_HOOKS(Attr_put, before_attribute(mpi, a), )
 BOTH_HOOKS(Request_free, forget_buffered_send(mpi, (void*)a); see_freed_request_through(mpi); enter_call(), leave_call())
 BOTH_HOOKS(Cancel, if (is_too_late_to_cancel(mpi, (int*)a)) return 0; enter_call(), leave_call())
 

@@ -36,12 +36,20 @@ static int at_finalize(void) {
 
 /* MPI_Finalize would drop a freed send whose receiver has yet to ask. The rank then waits for the others a little
  * earlier, when the attributes of MPI_COMM_WORLD are deleted, and while MPICH still works. */
-void see_freed_request_through(const struct binding* mpi) {
-    if (mpich || !mpi->get_status || !has_unsent_message()) return;
+static void set_attribute(const struct binding* mpi) {
     if (!mpi_object("PMPIX_Stream_progress", mpi->call) || atomic_exchange(&mpich, mpi)) return;
     int key, has_world;
     if (CALL(PMPI_Initialized, &has_world) || !has_world) return;
     CALL(PMPI_Comm_create_keyval, NULL, at_finalize, &key, NULL);
     CALL(PMPI_Comm_set_attr, COMM_WORLD, key, NULL);
     CALL(PMPI_Comm_free_keyval, &key);
+}
+
+void see_freed_request_through(const struct binding* mpi) {
+    if (!mpich && mpi->get_status && has_unsent_message()) set_attribute(mpi);
+}
+
+/* Ours must be set first and so deleted last, since the program's callbacks may need all ranks. */
+void before_attribute(const struct binding* mpi, int communicator) {
+    if (!mpich && mpi->get_status && is_joined && communicator == COMM_WORLD) set_attribute(mpi);
 }

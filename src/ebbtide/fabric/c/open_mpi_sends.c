@@ -1,28 +1,52 @@
-/* At the second start of a long persistent buffered send, Open MPI sends what its buffer pool happens to hold.
- * So each start is an MPI_Bsend, which completes at once, and the program's request is a send to no rank. */
+/* Two repairs of Open MPI's sends under ob1. */
 #include "fabric.h"
 #include <stdlib.h>
+#include <string.h>
 
-enum { PROC_NULL = -2 };
+enum { PROC_NULL = -2, BUFFERED = 2, ITS_FRAGMENT_BYTES = 4 << 10, FRAGMENT_BYTES = 64 << 10, FRAGMENTS_AT_ONCE = 16 };
+#define NEXT bind_call(__func__, NULL, __builtin_return_address(0))->call
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, mpi->call)->call)(__VA_ARGS__)
 
+/* A send that does not fit one fragment waits for its receive. Many programs rely on the 64 KiB that fit over TCP, but
+ * the component for libfabric has its size compiled in. So its fragments and its limits are enlarged as it makes them. */
+int64_t added_fragment_bytes;
+
+#define REST void *a, void *b, int first, int d, int more, void *f, void *g, void *h, void *i, void *j
+EXPORT int opal_free_list_init(void* list, size_t item_bytes, size_t alignment, const char** class_name, REST) {
+    if (class_name && !strcmp(*class_name, "mca_btl_ofi_base_frag_t")) {
+        item_bytes += added_fragment_bytes = FRAGMENT_BYTES - ITS_FRAGMENT_BYTES;
+        first = more = FRAGMENTS_AT_ONCE;
+    }
+    typeof(opal_free_list_init)* next = NEXT;
+    return next(list, item_bytes, alignment, class_name, a, b, first, d, more, f, g, h, i, j);
+}
+
+EXPORT void* mca_btl_ofi_module_alloc(int mode) {
+    struct { void* component; size_t limits[3]; }* module = ((void* (*)(int))NEXT)(mode);
+    for (int i = 0; module && i < 3; i++)
+        if (module->limits[i] == ITS_FRAGMENT_BYTES) module->limits[i] = FRAGMENT_BYTES;
+    return module;
+}
+
+/* At the second start of a long persistent buffered send, ob1 sends what its buffer pool happens to hold.
+ * So each start is a plain buffered send, which completes at once, and the program's request is a send to no rank. */
 static struct send {
     struct send* _Atomic next;
-    void* request;
+    void *request, *unstarted; /* the second keeps the datatype and the communicator, which the program may free */
     intptr_t cells, count, type, peer, tag, communicator;
 }* _Atomic sends;
 
-int make_buffered_send(const struct binding* mpi, const intptr_t given[6], void** request) {
-    int error = CALL(PMPI_Send_init, given[0], given[1], given[2], PROC_NULL, given[4], given[5], request);
-    if (error) return error;
+void replace_buffered_send(const struct binding* mpi, const intptr_t given[6], void** request) {
+    if (!mpi->open_mpi_world || (int)given[3] == PROC_NULL) return;
+    if (!is_on_ob1() || !mpi_defines("mca_pml_ob1_send", mpi->call)) return;
     struct send* send = allocate(sizeof *send);
-    *send = (struct send){NULL, *request, given[0], given[1], 0, given[3], given[4], given[5]};
-    if ((error = CALL(PMPI_Type_dup, given[2], &send->type))) return free(send), error; /* the program may free its own */
+    *send = (struct send){NULL, NULL, *request, given[0], (int)given[1], given[2], given[3], given[4], given[5]};
+    CALL(PMPI_Send_init, given[0], given[1], given[2], PROC_NULL, given[4], given[5], request);
+    send->request = *request;
     lock();
     send->next = sends;
     sends = send;
     unlock();
-    return 0;
 }
 
 static struct send* find_send(void* request, bool removes) {
@@ -34,17 +58,22 @@ static struct send* find_send(void* request, bool removes) {
     return send;
 }
 
-int start_buffered_sends(const struct binding* mpi, int count, void** requests) {
+bool has_buffered_sends(void) { return sends; }
+
+int start_in_order(const struct binding* mpi, int count, void** requests) {
     int error = 0;
-    for (int i = 0; sends && requests && !error && i < count; i++) {
+    for (int i = 0; !error && i < count; i++) {
         struct send* send = find_send(requests[i], false);
-        if (send) error = CALL(PMPI_Bsend, send->cells, send->count, send->type, send->peer, send->tag, send->communicator);
+#define MESSAGE send->cells, send->count, send->type, send->peer, send->tag
+        if (send && CALL(mca_pml_ob1_send, MESSAGE, BUFFERED, send->communicator))
+            error = CALL(PMPI_Bsend, MESSAGE, send->communicator); /* which reports the failure as MPI does */
+        if (!error) error = CALL(PMPI_Start, &requests[i]);
     }
     return error;
 }
 
 void forget_buffered_send(const struct binding* mpi, void** request) {
     struct send* send = sends && request ? find_send(*request, true) : NULL;
-    if (send) CALL(PMPI_Type_free, &send->type);
+    if (send) CALL(PMPI_Request_free, &send->unstarted);
     free(send);
 }

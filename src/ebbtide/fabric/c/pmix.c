@@ -5,6 +5,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
 enum { SUCCESS = 0, NOT_FOUND = -46 };
@@ -30,7 +31,22 @@ static int give(struct value** found, int type, uint64_t number, const void* byt
 static const char* message_layer(void) { return getenv("OMPI_MCA_pml") ?: "ob1"; }
 bool is_on_ob1(void) { return !strcmp(message_layer(), "ob1"); }
 
+/* Threads that the statement starts inherit this name, by which ../waiting_threads.py knows them for MPI's own. */
+#define AS_MPI(statement) do { \
+    char own_name[16];                  \
+    prctl(PR_GET_NAME, own_name);       \
+    prctl(PR_SET_NAME, "ebbtide-mpi");  \
+    statement;                          \
+    prctl(PR_SET_NAME, own_name);       \
+} while (0)
+
 #pragma GCC visibility push(default)
+
+void* opal_progress_thread_init(const char* name) { /* Open MPI 4's own event loop */
+    void *(*start)(const char*) = bind_call(__func__, NULL, __builtin_return_address(0))->call, *events;
+    AS_MPI(events = start(name));
+    return events;
+}
 
 int PMIx_Initialized(void) { return users > 0; }
 
@@ -40,7 +56,7 @@ int PMIx_Init(struct process* self) {
     if (users++) return SUCCESS;
     /* Open MPI packs data with libpmix, which must be set up for that, though it then finds no server. */
     int (*set_up)(void*, void*, size_t) = dlsym(dlopen("libpmix.so.2", RTLD_LAZY | RTLD_NOLOAD), "PMIx_Init");
-    if (set_up != (void*)PMIx_Init) set_up(NULL, NULL, 0);
+    if (set_up != (void*)PMIx_Init) AS_MPI(set_up(NULL, NULL, 0));
     return say("cmd=init");
 }
 

@@ -72,7 +72,7 @@ static ssize_t plain_inject(void* ep, void* buffer, size_t size, u64 to) {
 }
 
 static ssize_t plain_recv(void* ep, void* buffer, size_t size, void* region, u64 from, void* context) {
-    return start_receive((struct transfer){PLAIN, from, buffer, size, 0, context});
+    return start_receive((struct transfer){PLAIN, from, buffer, size + added_fragment_bytes, 0, context});
 }
 
 static ssize_t plain_recvmsg(void* ep, const struct fi_msg* message, u64 flags) {
