@@ -100,7 +100,9 @@ def _check_program(config: "JobConfig", chosen: dict[str, str]) -> _Report:
     except ValueError as error:
         raise click.UsageError(str(error)) from None
     with running_user_code(), Bar("Checking") as bar:
-        program, files = plan_program(config.command, config.directory or ".", config.include, config.stdin)
+        program, files = plan_program(
+            config.command, config.directory or ".", config.include, config.stdin, environment
+        )
         return check_program(program, files, config.workers, environment, lambda doing: bar.show(doing, None))
 
 

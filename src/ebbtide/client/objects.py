@@ -102,7 +102,7 @@ class ControllerObjects:
     def _get_range(self, key: str, offset: int, length: int) -> bytes:
         try:
             path = f"{self._path}/{key}?offset={offset}&length={length}"
-            return self._transport.request("GET", path, None, None, TURN_S)
+            return self._transport.request("GET", path, None, None, TURN_S, length)
         except RefusedError as error:
             if error.status == MISSING_STATUS:
                 raise MissingBlobError(str(error)) from None

@@ -19,6 +19,7 @@ from ebbtide.client.program import plan_program
 from ebbtide.client.python_program import own_python
 from ebbtide.client.transport import plain_value
 from ebbtide.client.upload import with_files
+from ebbtide.client.variables import check_replaced
 from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
@@ -167,6 +168,7 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         variables, remarks = submitted(given, bool(config.command), config.threads)
     except ValueError as error:
         raise ConfigError(str(error)) from None
+    remarks += check_replaced(variables, given)
     if config.threads is None and (threads := threads_asked(given)) > 1:
         config = structs.replace(config, threads=threads)
         remarks.append(f"Each worker takes {threads} cores, as OMP_NUM_THREADS asks; --threads chooses another number")
@@ -278,11 +280,12 @@ def as_file(target: str) -> str:
         raise ConfigError(f"{source} is a module of Python's own; name a file of yours as {source}.py:{name}")
     top, *inner = source.split(".")
     with suppress(ImportError, ValueError):
-        if spec := importlib.util.find_spec(top):  # asked for the whole name, it would run the package's code here
-            places = spec.submodule_search_locations
-            files = [_file_of(Path(place, *inner)) for place in places] if places else [] if inner else [spec.origin]
-            if found := next(filter(None, files), None):
-                return f"{_marked(Path(found), source)}:{name}"
+        package = importlib.util.find_spec(top)
+        for place in (package and package.submodule_search_locations) or ():
+            if file := _file_of(Path(place, *inner)):
+                return f"{_marked(Path(file), source)}:{name}"
+        if (module := importlib.util.find_spec(source)) and module.origin:  # last, since it runs a package's code here
+            return f"{_marked(Path(module.origin), source)}:{name}"
     raise ConfigError(f"there is no module called {source}; name a job as FILE.py:Class or package.module:Class")
 
 

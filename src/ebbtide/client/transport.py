@@ -34,6 +34,7 @@ SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its cont
 LARGE_BODY_BYTES = 256 << 10
 _LEAST_MOVED_BYTES = 4096
 _PASSING_AT_A_PROXY = (408, 429, 502, 503, 504)
+_CUT_SHORT = "its reply was cut short"
 _WITHOUT_CA_PEM = "the client file has no `ca_pem`, and this host's list of authorities, or SSL_CERT_FILE,"
 
 T = TypeVar("T")
@@ -61,11 +62,13 @@ class Transport:
         secure = any(address.startswith("https:") for address in access.addresses)
         self._tls = ssl.create_default_context(cadata=access.ca_pem) if secure else None
 
-    def request(self, method: str, path: str, body: Body, key: str | None, wait_s: float = 0.0) -> bytes:
+    def request(
+        self, method: str, path: str, body: Body, key: str | None, wait_s: float = 0.0, size: int | None = None
+    ) -> bytes:
         """Tries every controller in turn, with the same key, until one that leads has answered.
 
         The controller may take `wait_s` over it. The first try that lasts long does not use up the patience, and no
-        try ends while its bytes are moving.
+        try ends while its bytes are moving. A reply is asked for again if it is shorter than `size`.
         """
         silent_s = min(wait_s, SILENT_WAIT_S)
         deadline = time.monotonic() + self.patience_s + silent_s
@@ -90,6 +93,8 @@ class Transport:
                     continue
                 try:
                     status, reply = self._once(address, method, path, body, key, try_s + silent_s, keep_waiting)
+                    if status < 300 and size is not None and len(reply) < size:
+                        raise http.client.HTTPException(_CUT_SHORT)
                 except ssl.SSLCertVerificationError as error:
                     judge = "the client file's `ca_pem`" if self.access.ca_pem else _WITHOUT_CA_PEM
                     failures[address] = f"{judge} rejects its certificate ({error.verify_message})"
@@ -158,9 +163,20 @@ class Transport:
             line.send(body or b"")
             response = http.client.HTTPResponse(cast(socket.socket, line))
             response.begin()
-            return response.status, response.read()
+            return response.status, _read_whole(response)
         finally:
             connection.close()
+
+
+def _read_whole(response: http.client.HTTPResponse) -> bytes:
+    """A proxy that speaks HTTP/1.0 to the controller cannot see a cut, and passes on the part as a complete reply."""
+    reply = response.read()
+    if response.status == http.client.OK and response.headers.get_content_type() == "application/json":
+        try:
+            msgspec.json.decode(reply, type=msgspec.Raw)
+        except msgspec.DecodeError:
+            raise http.client.HTTPException(_CUT_SHORT) from None
+    return reply
 
 
 class _Line(io.RawIOBase):

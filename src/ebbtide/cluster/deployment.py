@@ -13,7 +13,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Struct, structs
 
-from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, UNFINISHED
+from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, SERVICES, UNFINISHED
 from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
@@ -21,6 +21,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import SETTINGS, list_services
 from ebbtide.store import disk, marks
+from ebbtide.store.servers.plan import planned_hosts
 
 SPREAD_FIRST_PORT = 7400
 STORE_PORT_OFFSET = 20  # past the cloud's port and those of nine controllers
@@ -110,9 +111,11 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
                 f"`{key}` is {msgspec.json.encode(was).decode()} in the deployment at {old.directory}, and cannot "
                 f"change; use another directory, or start afresh after `{erase_command(old.directory)}`"
             )
-    if new.store_hosts[: len(old.store_hosts)] != old.store_hosts:
+    # A host that was recorded, but never became a member, holds no data and may be taken off again.
+    members = planned_hosts(Path(old.directory) / SERVICES) or old.store_hosts
+    if new.store_hosts[: len(members)] != members:
         raise ConfigError(
-            f"`stores.hosts` is {msgspec.json.encode(old.store_hosts).decode()} in the deployment at {old.directory}, "
+            f"`stores.hosts` is {msgspec.json.encode(members).decode()} in the deployment at {old.directory}, "
             "and cannot change, except by more hosts at its end"
         )
 

@@ -40,7 +40,14 @@ from ebbtide.store.blobs import BlobsError, BlobsSpec, DirectorySpec, S3Spec
 from ebbtide.store.directory import create as create_folder_store
 from ebbtide.store.records import EtcdSpec, RecordsError, RecordsSpec, SqliteSpec
 from ebbtide.store.servers.launcher import write_certificates
-from ebbtide.store.servers.plan import Stores, check_may_add_hosts, plan_stores, planned_ports, replace_ports
+from ebbtide.store.servers.plan import (
+    Stores,
+    check_hosts,
+    check_may_add_hosts,
+    plan_stores,
+    planned_ports,
+    replace_ports,
+)
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.sockets import is_loopback, join_address, listen_address
 
@@ -67,6 +74,7 @@ class FolderWriter:
                 sqlite.check_is_local(self._root / RECORDS)
             except RecordsError as error:
                 raise ClusterError(str(error)) from None
+        self._check_store_hosts()
         self._prepare_added_hosts()
         finish_old_records(self._root)
         self._put(self._root / (UNFINISHED if is_new else RECORD), self._deployment)
@@ -84,6 +92,14 @@ class FolderWriter:
             (self._root / UNFINISHED).rename(self._root / RECORD)
             disk.sync(self._root)
         return self._changed
+
+    def _check_store_hosts(self) -> None:
+        if self._config.replicated:
+            first = first_port(self._config)
+            try:
+                check_hosts(self._config.store_hosts, first and first + STORE_PORT_OFFSET)
+            except ValueError as error:
+                raise ClusterError(str(error)) from None
 
     def _prepare_added_hosts(self) -> None:
         old = read_deployment(self._root)
@@ -226,6 +242,7 @@ class FolderWriter:
             launches_per_s=provider.launches_per_s,
             choices=provider.choices,
             own_hosts=isinstance(provider, HostsSpec),
+            quota=None if isinstance(provider, SimulatedSpec) else config.cloud.quota,
         )
         for number, (host, api_port, link_port) in enumerate(places):
             name = f"controller-{number}"

@@ -68,12 +68,13 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     """The size of each machine, and the initial limits of the pool of machines."""
 
     slots_per_machine: int = 16
-    max_machines: int = 1000  # the quota; this and the next hold until the API changes them
+    max_machines: int = 1000  # the cap; this and the next hold until the API changes them
     spare_machines: int = 0
     boot_s: float = 90.0  # the longest expected boot, in policy seconds, until boots have been measured
     launches_per_s: float = 2.0
     choices: int = 1  # as in `ProviderSpec`
     own_hosts: bool = False  # machines are hosts that join, each with its own number of slots
+    quota: int | None = None  # bounds the cap, whatever the API is told. The simulated cloud keeps its own
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

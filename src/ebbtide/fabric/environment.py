@@ -45,6 +45,7 @@ _OPEN_MPI = {
     "OMPI_MCA_opal_event_include": "poll",
     "OMPI_MCA_sharedfp": "lockedfile",
 }
+MPI_SETTINGS = _MPICH | _OPEN_MPI
 # A sanitizer's runtime is not the first library here, and cannot look for leaks, since the rank is traced already.
 _SANITIZERS = {"ASAN_OPTIONS": "verify_asan_link_order=0", "LSAN_OPTIONS": "detect_leaks=0"}
 # MPICH and Open MPI name their own start-up functions in error messages, so even a stripped copy has these.
@@ -59,7 +60,7 @@ def job_environment(ranks: int, inherited: Mapping[str, str], mpi_folder: str | 
     """
     # Another launcher's variables, as in a Slurm allocation, would send MPI to that launcher.
     environment = {name: value for name, value in inherited.items() if not name.startswith(("PMI_", "PMIX_"))}
-    environment |= _MPICH | _OPEN_MPI
+    environment |= MPI_SETTINGS
     environment |= dict.fromkeys(["PMI_SIZE", "OMPI_COMM_WORLD_SIZE"], str(ranks))
     environment |= {"PMI_FD": str(formats.PMI_FD)} | _library_paths()
     for name, options in _SANITIZERS.items():
@@ -87,7 +88,7 @@ def renewed_paths(environment: Mapping[str, str]) -> dict[str, str]:
 
 def hide_from_children(environment: MutableMapping[str, str]) -> None:
     """For a process whose MPI has started. Its children cannot be the rank too, so they get an MPI of their own."""
-    for name in ("PMI_FD", *_MPICH, *_OPEN_MPI):
+    for name in ("PMI_FD", *MPI_SETTINGS):
         if not name.startswith("UCX_"):
             environment.pop(name, None)
     environment.setdefault("UCX_TLS", "self,posix")  # a rank could never be saved after a use of System V memory

@@ -19,8 +19,9 @@ _OF_A_HOST = re.compile(
 )
 # These describe a login, or another launcher's ranks, which would mislead MPI. A rank gets them from nowhere.
 _OF_A_SESSION = re.compile(
-    r"_|PWD|OLDPWD|SHLVL|TERM|COLUMNS|LINES|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|TMUX|TMUX_PANE|STY|KRB5CCNAME"
-    r"|(SSH|DBUS|PMI|PMIX|HYDRA|OMPI_COMM_WORLD)_.*|MPI_LOCAL(NRANKS|RANKID)|SLURM_(?!ARRAY_|SUBMIT_DIR|JOB_NAME).*"
+    r"_|PWD|OLDPWD|SHLVL|TERM|DISPLAY|WAYLAND_DISPLAY|XAUTHORITY|TMUX|TMUX_PANE|STY|KRB5CCNAME"
+    r"|SSH_(AUTH_|AGENT_|ASKPASS|CLIENT|CONNECTION|TTY|TUNNEL|ORIGINAL_COMMAND|USER_AUTH).*|HYDRA_(?!FULL_ERROR).*"
+    r"|(DBUS|PMI|PMIX|OMPI_COMM_WORLD)_.*|MPI_LOCAL(NRANKS|RANKID)|SLURM_(?!ARRAY_|SUBMIT_DIR|JOB_NAME).*"
     r"|PBS_(NODEFILE|ENVIRONMENT)|LSB_(HOSTS|MCPU_HOSTS)|PE_HOSTFILE|GOTO_NUM_THREADS"
 )
 _SEARCH_PATHS = ("PATH", "LD_LIBRARY_PATH", "PYTHONPATH")
@@ -56,7 +57,7 @@ def submitted(
     fixed = dict.fromkeys(KERNEL_VARIABLES, "") | ({} if is_program else _defaults(threads or threads_asked(chosen)))
     if refused := [name for name, value in chosen.items() if fixed.get(name, value) != value]:
         raise ValueError(f"the cluster sets {', '.join(refused)} itself, so a job cannot")
-    own = {name: value for name, value in os.environ.items() if name not in chosen and not _is_local(name)}
+    own = {name: value for name, value in os.environ.items() if name not in chosen and not _is_local(name, value)}
     if threads:
         own.pop("OMP_NUM_THREADS", None)
     left_out = {
@@ -113,7 +114,9 @@ def _defaults(threads: int) -> dict[str, str]:
     return ENVIRONMENT | dict.fromkeys(THREAD_COUNTS, str(threads))
 
 
-def _is_local(name: str) -> bool:
+def _is_local(name: str, value: str) -> bool:
+    if name in ("TEMP", "TMP") and not os.path.isabs(value):  # no folder, but a setting such as a temperature
+        return False
     return bool(_OF_A_HOST.fullmatch(name) or _OF_A_SESSION.fullmatch(name)) or name in KERNEL_VARIABLES
 
 

@@ -63,6 +63,8 @@ class Machines:
     @property
     def limits(self) -> PoolLimits:
         cap, floor = self._cluster.max_machines, self._cluster.spare_machines
+        if cap is not None and self._given.quota is not None:
+            cap = min(cap, self._given.quota)
         return PoolLimits(
             self._given.max_machines if cap is None else cap, self._given.spare_machines if floor is None else floor
         )

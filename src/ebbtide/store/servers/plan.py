@@ -85,7 +85,7 @@ def plan_stores(
     Host i uses the six ports from `first_port + 6 * i`. Without a first port, ports that are free here are chosen.
     """
     directory = directory.absolute()
-    _check(hosts, first_port)
+    check_hosts(hosts, first_port)
     path = directory / _PLAN
     if not path.exists():
         disk.make_folder(directory)
@@ -110,6 +110,10 @@ def plan_stores(
     return Stores(
         EtcdSpec([peer.client_url for peer in plan.etcd], ca, certificate, key), plan.blobs, members, plan.identity
     )
+
+
+def planned_hosts(directory: Path) -> list[str] | None:
+    return [peer.host for peer in _read_plan(directory).garage] if (directory / _PLAN).exists() else None
 
 
 def planned_ports(directory: Path) -> list[int]:
@@ -251,7 +255,7 @@ def _add_nodes(directory: Path, plan: _Plan, hosts: Sequence[str], first_port: i
     return _Plan(1, plan.etcd, garage, blobs, authority.issue(CONTROLLER))
 
 
-def _check(hosts: Sequence[str], first_port: int | None) -> None:
+def check_hosts(hosts: Sequence[str], first_port: int | None) -> None:
     if reason := why_hosts_are_unfit(hosts):
         raise ValueError(f"the list of store hosts {reason}")
     for host in hosts:

@@ -102,6 +102,10 @@ class PoolCommands:
             floor = limits.spare_machines if change.spare_machines is None else change.spare_machines
             if not 0 <= cap <= MAX_MACHINES:
                 raise InvalidError(f"max_machines must be from 0 to {MAX_MACHINES}, not {cap}")
+            if (quota := core.setup.pool.quota) is not None and cap > quota:
+                raise InvalidError(
+                    f"max_machines is above `cloud.quota` ({quota}); raise that in the cluster file first"
+                )
             if floor < 0 or (change.spare_machines is not None and floor > cap):
                 raise InvalidError(f"spare_machines must be from 0 to max_machines ({cap}), not {floor}")
             self._intake.check_open(now)

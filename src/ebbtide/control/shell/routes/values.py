@@ -33,7 +33,7 @@ async def result(call: Call) -> web.StreamResponse:
 
     if call.job.record.state != "completed":
         raise ConflictError(f"job {call.job.id} has no result: it is {call.job.record.state}")
-    return await _stream(call, "application/json", body)
+    return await _stream(call, {"Content-Type": "application/json"}, body)
 
 
 async def outputs(call: Call) -> web.StreamResponse:
@@ -49,37 +49,43 @@ async def outputs(call: Call) -> web.StreamResponse:
             raise DamagedError(f"{next(iter(published.losses))}; `ebbtide result --outputs` gives the rest")
         yield b"]"
 
-    return await _stream(call, "application/json", body)
+    return await _stream(call, {"Content-Type": "application/json"}, body)
 
 
 async def block(call: Call) -> web.StreamResponse:
+    headers = {"Content-Type": "application/octet-stream"}
+
     def body(published: Published) -> Iterator[Buffer]:
-        return _pieces(published.state(int(call.request.match_info["block"])))
+        state = published.state(int(call.request.match_info["block"]))
+        headers["Content-Length"] = str(state.size)  # unlike JSON, these bytes would not show that they were cut short
+        return _pieces(state)
 
     if not call.job.work.restorable:
         raise ConflictError(f"job {call.job.id} has saved nothing: it is {call.job.record.state}")
-    return await _stream(call, "application/octet-stream", body)
+    return await _stream(call, headers, body)
 
 
 def _pieces(value: StoredValue) -> Iterator[Buffer]:
     return (value.read(start, min(PIECE_BYTES, value.size - start)) for start in range(0, value.size, PIECE_BYTES))
 
 
-async def _stream(call: Call, content_type: str, body: _Body) -> web.StreamResponse:
+async def _stream(call: Call, headers: dict[str, str], body: _Body) -> web.StreamResponse:
     ref = next(iter(call.job.work.restorable), None)
     try:
-        return await _stream_from(call, ref, content_type, body)
+        return await _stream_from(call, ref, headers, body)
     except LostError:
         if ref is None or ref in call.job.work.restorable:
             raise
         raise ConflictError(f"job {call.job.id} saves faster than it can be read; suspend it first") from None
 
 
-async def _stream_from(call: Call, ref: CheckpointRef | None, content_type: str, body: _Body) -> web.StreamResponse:
+async def _stream_from(
+    call: Call, ref: CheckpointRef | None, headers: dict[str, str], body: _Body
+) -> web.StreamResponse:
     reader = CheckpointReader(call.leader.resources.blobs)
     kept = dict(call.job.record.kept_output)
     pieces = iter(await call.stored(lambda: body(Published(reader, reader.manifest(ref) if ref else None, kept))))
-    response = web.StreamResponse(headers={"Content-Type": content_type})
+    response = web.StreamResponse(headers=headers)
 
     def take() -> bytearray:
         taken = bytearray()

@@ -1,0 +1,11 @@
+# The upgrade fails a job of 0.5.0 that was started `--from` one that had written files
+
+Status: open
+
+**Found by** an independent tester (a model). Saved at iteration 137, it was set back to its origin, and failed: "the saved job has files that cannot be given to processes". `resume` fails again.
+
+**Cause.** A checkpoint of 0.5.0 with files is set aside, and the job falls back on its origin, which has the same format.
+
+**Fix.** None yet. Laying the origin's files out as shipped ones could give a silent wrong answer: 0.5.0 kept a version for each worker, and merged it with what the new constructor wrote, whereas a constructor now could empty it. Let such jobs end before the upgrade, or submit both again.
+
+**Test.** `tests/known_issues/test_older_origin.py`.

@@ -1,0 +1,44 @@
+"""A proxy may pass on the first part of a reply as if it were all."""
+
+import http.client
+import threading
+from contextlib import closing
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from urllib.parse import urlsplit
+
+import pytest
+
+from ebbtide.client.access import Access, read_access
+from ebbtide.client.transport import Transport
+from tests.job.test_shipping import JOB
+
+
+@pytest.mark.parametrize(("kind", "size"), [("json", None), ("octet-stream", 9)])
+def test_a_part_of_a_reply_is_asked_for_again(kind, size):
+    replies = [b"", b"[1, 2", b"[1, 2, 3]"]
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.send_header("Content-Type", f"application/{kind}")
+            self.end_headers()
+            self.wfile.write(replies.pop(0))
+
+    with HTTPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        try:
+            transport = Transport(Access([f"http://127.0.0.1:{server.server_port}"], "token"), 30)
+            assert transport.request("GET", "/", None, None, size=size) == b"[1, 2, 3]"
+        finally:
+            server.shutdown()
+
+
+def test_a_blocks_state_comes_with_its_length(shared_cluster, tmp_path):
+    (tmp_path / "job.py").write_text(JOB)
+    with shared_cluster.client() as client:
+        job = client.wait(client.submit(f"{tmp_path}/job.py:Solver").id, 120).id
+    access = read_access(shared_cluster.directory)
+    with closing(http.client.HTTPConnection(urlsplit(client.dashboard_url()).netloc)) as connection:
+        connection.request("GET", f"/v1/jobs/{job}/blocks/0", headers={"Authorization": f"Bearer {access.token}"})
+        response = connection.getresponse()
+        assert (response.status, response.length) == (200, len(response.read()))

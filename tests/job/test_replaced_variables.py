@@ -1,0 +1,33 @@
+"""A job gets the variables that it was given, or its submitter is told."""
+
+import pytest
+
+from ebbtide.base.tomlfile import ConfigError
+from ebbtide.client.submission import JobConfig, prepare
+from ebbtide.job.environment import rank_environment
+
+
+def environment_of(folder, **chosen):
+    return prepare(JobConfig(command=["true"], workers=1, directory=str(folder), env=chosen)).environment
+
+
+@pytest.mark.parametrize("name", ["OMPI_MCA_sharedfp", "HWLOC_SYNTHETIC", "NUMBA_CACHE_DIR", "PMI_RANK", "TMPDIR"])
+def test_a_named_variable_that_ranks_would_not_get_is_refused(tmp_path, name):
+    with pytest.raises(ConfigError, match=f"the cluster sets {name} itself"):
+        environment_of(tmp_path, **{name: "mine"})
+
+
+def test_an_inherited_setting_of_mpi_is_named_unless_it_is_the_clusters(tmp_path, monkeypatch):
+    monkeypatch.setenv("FI_PROVIDER", "verbs")
+    remarks = " ".join(environment_of(tmp_path, MPIR_CVAR_NOLOCAL=1).remarks)
+    assert "FI_PROVIDER" in remarks and "NOLOCAL" not in remarks
+
+
+def test_a_solvers_variables_are_not_taken_for_the_hosts(tmp_path, monkeypatch):
+    own = {"TEMP": "300", "LINES": "12", "SSH_FILE": "height.nc", "HYDRA_FULL_ERROR": "1"}
+    hosts = {"TMP": "/scratch", "SSH_AUTH_SOCK": "/agent", "HYDRA_HOST_FILE": "hosts"}
+    for name, value in (own | hosts).items():
+        monkeypatch.setenv(name, value)
+    variables = environment_of(tmp_path).variables
+    monkeypatch.undo()
+    assert own.items() <= rank_environment(variables).items() and not hosts.keys() & variables.keys()
