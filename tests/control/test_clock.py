@@ -114,6 +114,6 @@ async def test_a_clock_that_is_set_forward_while_the_cluster_is_off_expires_no_j
     world.run(120)
     assert listed(world)
     assert world.core.keys.known
-    world.now += HOUR_S
+    world.run(HOUR_S)
     world.run(120)
     assert not listed(world) and not world.core.keys.known

@@ -49,7 +49,7 @@ class Rack(World):
 
     def _entries(self):
         def report(name, offer):
-            traits = Traits(self.sizes[name], 0, "plain", "any", False, "", handshake.VERSION)
+            traits = Traits(self.sizes[name], 64 << 30, "plain", "any", False, "", handshake.VERSION)
             return Report(name, "", 0, traits, offer=None if offer in self.live else offer)
 
         return [Entry(report(*pair), 0.0, True) for pair in self._offers.items()]

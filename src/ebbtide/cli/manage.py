@@ -141,10 +141,12 @@ def suspend(client: Client, job: str, wait: bool) -> None:
     _print_state(found)
 
 
-def _each(jobs: Sequence[str], request: Callable[[str], api.JobStatus]) -> Iterator[api.JobStatus]:
+def _each(
+    jobs: Sequence[str], request: Callable[[str], api.JobStatus], in_order: bool = False
+) -> Iterator[api.JobStatus]:
     """Makes the requests side by side. One mistyped name must not hold up the other jobs, so refusals come last."""
     refusals = []
-    with ThreadPoolExecutor(_REQUESTS_AT_ONCE) as pool:
+    with ThreadPoolExecutor(1 if in_order else _REQUESTS_AT_ONCE) as pool:
         for answer in [pool.submit(request, job) for job in jobs]:
             try:
                 yield answer.result()
@@ -174,7 +176,8 @@ def resume(client: Client, jobs: tuple[str, ...], all_stopped: bool, wait: bool,
     chosen = jobs or [job.id for job in client.fleet().jobs if job.stop_cause == "shutdown"]
     if not chosen:
         click.echo("No job is left that `ebbtide down` suspended.")
-    for found in _each(chosen, lambda job: client.resume(job, **change)):
+    # A cancelled job can be resumed only after those that it awaits.
+    for found in _each(chosen, lambda job: client.resume(job, **change), in_order=bool(jobs)):
         if wait:
             found = _wait_while(client, found, {"queued", "starting", "recovering"}, "Resuming")
             if found.state not in ("running", "completed"):

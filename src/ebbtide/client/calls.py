@@ -164,13 +164,15 @@ class Client(DataCalls):
         """With `from_job`, the job keeps the parameters that `config` leaves out, and a warning lists any changes."""
         return self._submit(config, submission_id, config.from_job)
 
-    def _submit(self, config: "JobConfig", submission_id: str | None, source_id: str | None) -> api.JobStatus:
-        """`source_id` is the job that `config.from_job` stands for."""
+    def _submit(
+        self, config: "JobConfig", submission_id: str | None, source_id: str | None, after: list[str] | None = None
+    ) -> api.JobStatus:
+        """`source_id` is the job that `config.from_job` stands for. `after` is what was written for `config.after`."""
         from ebbtide.client.submission import compare_params, prepare
         from ebbtide.job.params import unpack
 
         if source_id is None:
-            return self.send(prepare(config), submission_id)
+            return self.send(structs.replace(prepare(config), after_as_given=after), submission_id)
         if repeated := self._job_if_any(self.job_id(submission_id) if submission_id else None):
             # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
             # It names the source only if `config` still means that job. If not, the controller compares the words.
@@ -179,7 +181,7 @@ class Client(DataCalls):
         else:
             source = self.job(source_id)
             from_job = source.id
-        submission = prepare(config, unpack(source.spec))
+        submission = structs.replace(prepare(config, unpack(source.spec)), after_as_given=after)
         job = self.send(structs.replace(submission, from_job=from_job, from_as_given=config.from_job), submission_id)
         if not repeated and (comparison := compare_params(unpack(source.spec), unpack(job.spec))):
             log.warning("%s", comparison)
@@ -197,6 +199,7 @@ class Client(DataCalls):
         # Every name is looked up now, since a member may take over the name of a job that the array refers to.
         look_up = cache(partial(self._ids_outside, set(map(self.job_id, members))))
         sources: dict[str | None, str | None] = {None: None}
+        written = {member: list(element.after) for member, element in members.items()}
         for member, element in members.items():
             earlier = self._job_if_any(self.job_id(member) if submission_id else None)
             if element.from_job is not None and element.from_job not in sources:
@@ -208,7 +211,7 @@ class Client(DataCalls):
         jobs: list[api.JobStatus] = []
         try:
             for member, element in members.items():
-                jobs.append(self._submit(element, member, sources[element.from_job]))
+                jobs.append(self._submit(element, member, sources[element.from_job], written[member]))
         except BaseException:
             if jobs:
                 log.warning(
@@ -255,7 +258,8 @@ class Client(DataCalls):
         remarks = [*submission.environment.remarks, *self._compare_packages(submission.environment.packages)]
         key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else api.COPY_S
         if submission.after and not self._job_if_any(self.job_id(key)):
-            submission = structs.replace(submission, after=self.select(*submission.after))
+            written = submission.after_as_given or submission.after
+            submission = structs.replace(submission, after=self.select(*submission.after), after_as_given=written)
         try:
             with exiting_on_termination(), uploaded(self._transport, submission, key) as rest:
                 job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)

@@ -15,6 +15,7 @@ from msgspec import Struct
 
 from ebbtide.base import linux, niceness
 from ebbtide.base.diskspace import lacks_room
+from ebbtide.base.mounts import forbids_programs
 from ebbtide.base.task_folders import machine_around
 from ebbtide.directory.errors import DiskFull
 from ebbtide.directory.noting import CONSTRUCTING
@@ -209,7 +210,12 @@ class Resident:
         except OSError as error:
             if settings.spec.program is None:
                 raise
-            self._emit(interface.Failed(f"{settings.spec.program.command[0]} cannot be started: {error.strerror}"))
+            cause = f"{settings.spec.program.command[0]} cannot be started: {error.strerror}"
+            if isinstance(error, PermissionError) and forbids_programs(settings.scratch):
+                cause += f", since the scratch folder of {settings.machine} is mounted noexec"
+                self._emit(interface.Crashed(cause, "machine", unreached=self.rank))  # so the job avoids this machine
+            else:
+                self._emit(interface.Failed(cause))
             raise asyncio.CancelledError from error
         if self.hooks:
             self._tell_directory(CONSTRUCTING)

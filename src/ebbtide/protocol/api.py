@@ -114,6 +114,7 @@ class Submission(Struct, frozen=True):
     from_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `from_job`
     environment: Environment = field(default_factory=Environment)
     after: list[str] = []  # the ids or names of jobs that must complete before it starts
+    after_as_given: list[str] | None = None  # what the user wrote, if the client has looked that up to get `after`
 
 
 class Place(Struct, frozen=True, gc=False):

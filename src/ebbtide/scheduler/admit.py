@@ -26,7 +26,8 @@ def admit(
     for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: (d.turn.place, d.submitted_at)):
         demand = asked
         if 0 < asked.size_before_pin < asked.size and asked.reserved > min(queue.free, owners.left(asked)):
-            demand = structs.replace(asked, size=asked.size_before_pin, reason="its pin does not fit the quota yet")
+            what = "its pin" if asked.exact else "the size that its memory calls for"
+            demand = structs.replace(asked, size=asked.size_before_pin, reason=f"{what} does not fit the quota yet")
         need = math.ceil(demand.reserved)
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"

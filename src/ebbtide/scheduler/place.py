@@ -337,4 +337,6 @@ def least_slack_first(tenant: Tenant) -> tuple[float, float]:
 
 
 def _least(tenant: Tenant) -> int:
-    return min(tenant.demand.limits.min_workers, tenant.demand.size)
+    """The fewest workers with which it runs. A size that it has yet to be granted does not lift it over a quota."""
+    demand = tenant.demand
+    return min(demand.limits.min_workers, demand.size, max(tenant.allowed, demand.size_before_pin or demand.size))

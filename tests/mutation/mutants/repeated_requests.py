@@ -25,7 +25,7 @@ MUTANTS = [
         SEEDS,
         (
             "control/core/requests/submissions.py",
-            "if job := self.vet(key, spec, code_checksum, start, environment):",
+            "if job := self.vet(key, spec, code_checksum, start, environment, after_as_given):",
             "if (job := self.vet(key, spec, code_checksum, start)) and False:",
         ),
     ),

@@ -12,6 +12,7 @@ from ebbtide.control.core.callers import OPERATOR, Caller, Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import allocation, steering, stops
+from ebbtide.control.core.needs import explain_least
 from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.core.requests.intake import Intake, abridged
 from ebbtide.control.core.requests.pool import PoolCommands
@@ -113,8 +114,9 @@ class Commands:
             awaited = self._awaited_by(job) if job.ended else []
             vet_after(self._core, awaited)
             with self._carrying_out(key, record, job):
-                for other in (other for other in awaited if other.ended):
-                    allocation.awaited_ended(job, now, other.id, other.record.state)
+                unfinished = {other.id for other in awaited if not other.ended}
+                for other in sorted(set(job.record.awaits) - unfinished) if job.ended else ():
+                    allocation.awaited_ended(job, now, other, "completed")
                 stops.resume(job, now, limits, change.new_arithmetic)
                 self._core.machines.reopen()
 
@@ -174,9 +176,10 @@ class Commands:
 
     def _awaited_by(self, job: Job) -> list[Job]:
         """Those that are archived must have been loaded for this command."""
-        if deleted := [id for id in job.record.awaits if id not in self._core.jobs]:
+        awaits = [id for id in job.record.awaits if not self._core.dependencies.has_completed(id)]
+        if deleted := [id for id in awaits if id not in self._core.jobs]:
             raise ConflictError(f"it is to start after job {deleted[0]}, which has been deleted; submit it anew")
-        return [self._core.jobs[id] for id in job.record.awaits]
+        return [self._core.jobs[id] for id in awaits]
 
     def _job_of(self, record: KeyRecord) -> Job:
         job = self._core.jobs.get(record.job or "")
@@ -229,5 +232,5 @@ class Commands:
         if not limits.min_workers <= workers <= limits.max_workers:
             return f"{workers} is outside the job's limits of {limits.min_workers} to {limits.max_workers}"
         if workers < (least := job.limits_within_memory.min_workers):
-            return f"the memory that the job has reserved for its ranks takes {least} workers"
+            return explain_least(least)
         return self._intake.misfit(workers, job.owner, job.spec, job.width)

@@ -32,7 +32,7 @@ from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import Agents, LingeringTasks
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import Archiver
-from ebbtide.control.core.dependencies import Dependencies
+from ebbtide.control.core.dependencies import Dependencies, FateRecord
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats
 from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.hosts import Hosts
@@ -102,8 +102,8 @@ class Controller:
             now, setup.pool, speed, stem, records, cluster, outbox, self.detector, self.agents, hosts
         )
         self.ledger = ledger = self.machines.ledger
-        self.sizes = MachineSizes(ledger)
-        ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
+        self.sizes = MachineSizes(ledger, hosts)
+        self.ages = ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
         self.keys = Keys(outbox, tuning, ages, loaded.folder("keys", stored.KeyRecord))
         self.users = Users(outbox, stem, loaded.folder("users", stored.UserRecord))
         specs = loaded.folder("specs", stored.SpecRecord)
@@ -123,7 +123,7 @@ class Controller:
         self.named: dict[str, dict[str, Job]] = {}  # the same, by name and then by id
         self.active: dict[str, Job] = {}  # those that have not ended
         self._runtimes: dict[str, Runtime] = {}  # of the active jobs
-        self.dependencies = Dependencies(outbox, self.jobs)
+        self.dependencies = Dependencies(outbox, self.jobs, loaded.folder("fates", FateRecord))
         use = RecentUse(outbox, loaded.one(stored.USE, stored.UseRecord), tuning.use_half_life_s)
         self._keepers = keepers = Keepers(outbox, self.active, self.agents, ledger, speed)
         self.planner = Planner(
@@ -358,6 +358,7 @@ class Controller:
             self.outbox.write(PULSE, PULSE, stored.Record())
             self.outbox.note("paused")
             self._outages.resume(now, ticked_at)
+            self.ages.add_gap(now, ticked_at)
         for machine in silence.quiet:
             self._doubt(machine)
         for machine in silence.machines:

@@ -42,6 +42,11 @@ class Hosts:
     def offers(self) -> dict[str, int]:
         return choice.offers(self._entries.values(), self.cordons, self.unproven)
 
+    def slot_bytes(self, machine: str) -> int:
+        """The memory for each slot of a machine that is on offer."""
+        traits = self._entries[host_of(machine)].report.traits
+        return traits.memory_bytes // traits.slots
+
     def usual_slots(self) -> int:
         """The size of a spare machine."""
         return median_low([entry.report.traits.slots for entry in self._entries.values() if entry.is_heard] or [0])

@@ -152,7 +152,9 @@ class Job:
 
     @property
     def fixed_cores(self) -> int:
-        return self.spec.limits.workers * (self.tasks.record.width if self.ended else self.width)
+        recorded = self.tasks.record.width
+        width = self.width if self.context.sizes.slot_memory_bytes else max(self.width, recorded)
+        return self.spec.limits.workers * (recorded if self.ended else width)
 
     @property
     def limits_within_memory(self) -> Limits:

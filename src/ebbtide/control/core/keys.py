@@ -12,6 +12,7 @@ from msgspec import structs
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import steering
+from ebbtide.control.core.needs import explain_least
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import KeyRecord
 from ebbtide.control.settings import Tuning
@@ -69,6 +70,8 @@ class Keys:
             steering.settle_pin(job, granted=request is None or request.state == "granted")  # format 1 left that undone
         elif job.ended:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
+        elif job.has_tasks and request.workers < (least := job.limits_within_memory.min_workers):
+            self.conclude(now, job, "refused", explain_least(least))  # no machine had told its memory when it was made
         elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
 

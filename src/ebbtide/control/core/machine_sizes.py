@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Mapping
 
+from ebbtide.control.core.hosts import Hosts
 from ebbtide.protocol.control import MachineReport
 from ebbtide.scheduler.ledger import Ledger
 
@@ -10,22 +11,32 @@ from ebbtide.scheduler.ledger import Ledger
 class MachineSizes:
     """Knows each machine's slots from the ledger, and its memory from its agent's reports."""
 
-    def __init__(self, ledger: Ledger) -> None:
-        self.slot_memory_bytes = 0  # the least on any machine, since a worker may be moved to any; 0 if unknown
-        self._ledger = ledger
+    def __init__(self, ledger: Ledger, hosts: Hosts | None = None) -> None:
+        self._least_bytes = 0
+        self._ledger, self._hosts = ledger, hosts
         self._slot_bytes: dict[str, int] = {}
         self._machines_with: Counter[int] = Counter()  # each such amount
+
+    @property
+    def slot_memory_bytes(self) -> int:
+        """The least on any machine, since a worker may be moved to any; 0 if unknown.
+
+        With no machine, it is that of the next: a cloud's is like its last, and a team's own host has told its roster.
+        """
+        if self._hosts is None or self._slot_bytes:
+            return self._least_bytes
+        return next(map(self._hosts.slot_bytes, self._ledger.settings.offers or ()), 0)
 
     def reported(self, report: MachineReport) -> None:
         if report.machine not in self._slot_bytes:
             slot_bytes = self._slot_bytes[report.machine] = report.memory_bytes // max(report.slots, 1)
             self._machines_with[slot_bytes] += 1
-            self.slot_memory_bytes = min(self._machines_with)
+            self._least_bytes = min(self._machines_with)
 
     def forget(self, machine: str) -> None:
         if machine in self._slot_bytes:
             self._machines_with -= Counter([self._slot_bytes.pop(machine)])
-            self.slot_memory_bytes = min(self._machines_with, default=self.slot_memory_bytes)
+            self._least_bytes = min(self._machines_with, default=self._least_bytes)
 
     def price(self, workers: Mapping[str, int]) -> float | None:
         """What these workers' slots cost on average, where a slot of a machine of `slots_per_machine` costs 1."""

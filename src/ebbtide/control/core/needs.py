@@ -32,5 +32,9 @@ def explain_width(spec: JobSpec, width: int) -> str:
     return f"each worker takes {width} slots, for {memory}: its ranks' memory, and their copies in a checkpoint"
 
 
+def explain_least(workers: int) -> str:
+    return f"the memory that the job has reserved for its ranks takes {workers} workers"
+
+
 def _worker_bytes(spec: JobSpec) -> int:
     return math.ceil(PEAK_MEMORY * spec.rank_bytes * math.ceil(spec.blocks / spec.limits.workers))

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 from contextlib import AbstractContextManager
-from itertools import takewhile
 
 from msgspec import structs
 
@@ -113,8 +112,11 @@ class Planner:
         order = yield from in_order(self._jobs.values(), self._use.cores)
         queued = [job for job in order if job.record.state == "queued"]
         yield from tell_places(queued, self._use.cores)
-        for job in takewhile(lambda job: not awaits_cores(job), order):
-            if job.record.backfill:
+        oldest_at = math.inf  # of the submissions that wait ahead
+        for job in order:
+            if awaits_cores(job):
+                oldest_at = min(oldest_at, job.submitted.submitted_at)
+            elif job.record.backfill and oldest_at > (job.record.term_began_at or now):
                 allocation.end_backfill(job)
         held = yield from self._hold_for_owners(now, queued)
         unseen = [job for job in queued if job not in held][self._queue_depth :]

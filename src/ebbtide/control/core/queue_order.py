@@ -78,7 +78,9 @@ def tell_places(queued: list[Job], use: Mapping[str, float]) -> Work[None]:
 
 
 def awaits_cores(job: Job) -> bool:
-    return job.record.state == "queued" and not _is_passed_over(job)
+    """Whether it waits for the pool's quota, and not for its owner's."""
+    is_owners = job.sizing.wait is not None and job.sizing.wait.cause is Cause.OWNER_ADMISSION
+    return job.record.state == "queued" and not (is_owners or _is_passed_over(job))
 
 
 def turn_of(now: float, job: Job, place: int) -> Turn:
@@ -118,5 +120,5 @@ def _owners_order(job: Job) -> tuple[bool, int, float]:
 
 def _is_passed_over(job: Job) -> bool:
     """Whether it could not start even if its turn had come."""
-    wait = job.sizing.wait
+    wait = job.sizing.wait if job.record.state == "queued" else None  # any other job waits only to grow
     return bool(job.room.wait) or (wait is not None and wait.cause in (Cause.TOO_LARGE, Cause.OWNER_QUOTA))

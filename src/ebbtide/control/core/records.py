@@ -94,6 +94,7 @@ class SpecRecord(Record):
     start: Start | None = None  # with `from_job`, except in format 1
     owner: str = OPERATOR_NAME
     environment: Environment | None = None  # None up to release 0.5.0
+    after: str | None = None  # the words that named the jobs before it, abridged. Older releases did not record them
 
 
 class UploadRecord(Record):
@@ -150,7 +151,7 @@ class JobRecord(Record):
     suspending_at: float | None = None
     stop_by: float | None = None  # it stops then, whether or not it has saved
     suspend_from: int = 0  # a checkpoint of this iteration or later completes the suspension
-    suspended_at: float | None = None  # None once it iterates again
+    suspended_at: float | None = None  # None once it has workers again
     suspended_s: float = 0.0
     pinned: int | None = None  # the size that the operator has set, in place of the policy
     request: str | None = None  # the key of the newest scaling request

@@ -1,5 +1,7 @@
 """What a job asks of the allocator, and what it does with the answer."""
 
+import math
+
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import stops
 from ebbtide.control.core.lifecycle import Event
@@ -19,6 +21,7 @@ def demand(job: Job, now: float) -> Demand | None:
     if record.state == "suspended" or record.awaits or job.room.wait or job.work.owes_search:
         return None
     pinned = record.granted_pin if record.pin_waits and not job.has_tasks else record.pinned
+    pinned = pinned and max(pinned, job.limits_within_memory.min_workers)
     coordinator, others, members, busy = None, [], job.restarts.former_slots, False
     stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
     if job.has_tasks:
@@ -58,8 +61,12 @@ def demand(job: Job, now: float) -> Demand | None:
     demand.regains = min(record.granted_pin or min(advised, record.limits.workers), demand.size)
     if job.sizing.resize_reason and not record.pinned:
         demand.reason = job.sizing.resize_reason
-    if pinned != record.granted_pin:
-        demand.size_before_pin = max(record.granted_pin or record.limits.workers, record.memory_floor)
+    if pinned != record.granted_pin or not pinned:
+        # Workers that its memory calls for are growth like any other, as far as it has run without them.
+        last = tasks.record.assignment
+        ran_on = math.ceil(tasks.record.claim or len(last.workers)) if last else 0
+        own = max(record.granted_pin or record.limits.workers, job.limits_within_memory.min_workers)
+        demand.size_before_pin = max(own, min(record.memory_floor, ran_on))
     if tasks.in_flight:
         demand.fallback = tasks.fallback
     demand.suspects, demand.barred = job.restarts.suspects.rank(now)
@@ -104,6 +111,8 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         job.log.decision(now, "backfill", f"it starts ahead of its turn, since {_GROUNDS[backfill]}")
     if record.launched_at is None and record.started_at is None:
         record.launched_at, record.suspended_at = now, None
+    elif record.suspended_at is not None:
+        record.suspended_s, record.suspended_at = record.suspended_s + max(0.0, now - record.suspended_at), None
     begins = f"iteration {record.restore.iteration}" if record.restore else "setup"
     if record.restore_copy:
         begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"

@@ -8,7 +8,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.needs import width_of
 from ebbtide.control.core.records import SpecRecord, Start
-from ebbtide.control.core.requests.intake import Intake
+from ebbtide.control.core.requests.intake import Intake, abridged
 from ebbtide.control.core.requests.refusals import BusyError, ConflictError, DifferentJobError, InvalidError, key_reused
 from ebbtide.control.core.requests.specs import as_json, check_spec, check_variables_and_packages
 from ebbtide.job.params import same_params
@@ -30,14 +30,20 @@ class Submissions:
         self._intake, self._core = intake, intake.core
 
     def vet(
-        self, key: str, spec: JobSpec, code_checksum: str, start: Start | None = None, environment: Environment = _EMPTY
+        self,
+        key: str,
+        spec: JobSpec,
+        code_checksum: str,
+        start: Start | None = None,
+        environment: Environment = _EMPTY,
+        after: Sequence[str] = (),
     ) -> Job | None:
         """Checks a submission before its code is stored. Returns the job, if this key has already made one."""
         core = self._core
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
             same = (known.key, as_json(known.spec), known.code_checksum) == (key, as_json(spec), code_checksum)
-            same = same and _chooses_alike(known.environment, environment)
+            same = same and _chooses_alike(known.environment, environment) and known.after in (None, _as_one(after))
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
                 raise DifferentJobError(f"the key {plain_key(key)!r} was used for a different job, {job.id}")
             return job
@@ -78,6 +84,7 @@ class Submissions:
         start: Start | None = None,
         environment: Environment = _EMPTY,
         after: Sequence[Job] = (),
+        after_as_given: Sequence[str] = (),
     ) -> Job:
         """The code must already be stored. The job takes its incarnation from `upload`.
 
@@ -86,7 +93,8 @@ class Submissions:
         core = self._core
         from_job = source.id if source else None
         start = start or (Start(source.id, source.id) if source else None)
-        if job := self.vet(key, spec, code_checksum, start, environment):
+        after_as_given = after_as_given or [other.id for other in after]
+        if job := self.vet(key, spec, code_checksum, start, environment, after_as_given):
             return job
         self._intake.check_open(now)
         awaits = vet_after(self._core, after, source)
@@ -96,6 +104,7 @@ class Submissions:
             incarnation = "" if upload is None else core.uploads.claim(upload)
             submitted = SpecRecord(key, spec, code_checksum, now, upload, from_job, origin, incarnation, start)
             submitted.owner, submitted.environment = self._intake.caller.name, environment
+            submitted.after = _as_one(after_as_given)
             core.machines.reopen()
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "", awaits)
             core.keys.reserve(now, key, job)
@@ -121,6 +130,10 @@ def vet_after(core: Controller, after: Sequence[Job], source: Job | None = None)
     if awaits and core.dependencies.count + len(awaits) > MOST_DEPENDENCIES:
         raise ConflictError(f"all waiting jobs together may await at most {MOST_DEPENDENCIES:,} others")
     return awaits
+
+
+def _as_one(words: Sequence[str]) -> str:
+    return abridged(repr(sorted(set(words))))
 
 
 def _starts_alike(known: SpecRecord, start: Start | None) -> bool:

@@ -55,8 +55,10 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
         if len(start.as_given) > MAX_NAME_CHARS:
             raise UnknownError(f"there is no job with the id or name {start.as_given!r:.200}")
 
+    written = submission.after_as_given or submission.after
+
     def vet(now: float) -> api.JobStatus | None:
-        job = commands.submissions.vet(key, spec, checksum, start, submission.environment)
+        job = commands.submissions.vet(key, spec, checksum, start, submission.environment, written)
         if job and submission.upload:
             call.core.uploads.abandon(submission.upload, call.caller.name)  # which does nothing if it is the job's own
         return call.status(job) if job else None
@@ -79,7 +81,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
 
     def add(now: float) -> api.JobStatus:
         job = commands.submissions.submit(
-            now, key, spec, checksum, upload, source, origin, start, submission.environment, after
+            now, key, spec, checksum, upload, source, origin, start, submission.environment, after, written
         )
         if source and (names := _changed_variables(source.submitted.environment, submission.environment)):
             job.log.event(now, "start", f"these variables differ from those of {source.id}: {', '.join(names):.2000}")

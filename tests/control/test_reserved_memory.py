@@ -9,8 +9,6 @@ from tests.control.test_own_hosts import Rack
 from tests.control.test_queue import ask, runs
 from tests.control.world import World
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory is judged by passing figures")
-
 
 def suspend(world, job):
     ask(world, "suspend", job)
@@ -20,9 +18,10 @@ def suspend(world, job):
 @pytest.mark.parametrize("crashes", [False, True])
 def test_a_job_that_has_outgrown_its_memory_starts_again_within_its_owners_quota(crashes, monkeypatch):
     monkeypatch.setattr("ebbtide.autoscale.policy.Situation.memory_floor", lambda *_: 2)
-    monkeypatch.setattr("ebbtide.control.core.users.Users.quota", lambda *_: OwnerQuota("ada", 1))
+    monkeypatch.setattr("ebbtide.control.core.users.Users.quota", lambda *_: OwnerQuota("ada", 2))
     world = World()
-    job = world.start(1, policy="adaptive")
+    spec = JobSpec("job", "job.py:Job", {}, 4, Limits(1, 1, 4), "adaptive", threads=2)  # so it shares no cores
+    job = runs(world, world.commands.submissions.submit(world.now, world.key(), spec, "sum").id)
     world.run(8)
     if crashes:
         world.kill_task(job, world.tasks(job)[0])

@@ -14,8 +14,6 @@ from tests.control.test_dependencies import after
 from tests.control.test_queue import ask, runs, start, submit
 from tests.control.world import World
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the queue's bookkeeping misses these cases")
-
 
 def is_refused(request) -> bool:
     try:
@@ -60,11 +58,17 @@ def test_a_job_can_be_resumed_though_one_that_it_awaited_has_completed_and_been_
     summary = after(world, bad, good)
     ask(world, "cancel", bad)
     world.until(lambda: world.status(summary).state == "cancelled")
+    world.until(lambda: summary not in world.core.jobs, 60)
+    world.take_over()
     world.coordinator(good).ends_at = world.coordinator(good).iteration + 1
     world.until(lambda: world.status(good).state == "completed")
     ask(world, "delete", good)
-    ask(world, "resume", bad)
-    assert not is_refused(lambda: ask(world, "resume", summary))
+    world.flush()
+    world.take_over()
+    for job in bad, summary:
+        with world.restoring(job):
+            ask(world, "resume", job)
+    assert world.core.jobs[summary].record.awaits == (bad,)
 
 
 def test_a_cancelled_job_no_longer_counts_as_waiting_for_others():
@@ -87,14 +91,12 @@ def test_one_command_resumes_a_chain_of_jobs(monkeypatch):
         if job == "first":
             time.sleep(0.2)
         elif "first" not in resumed:
-            raise manage.RefusedError("resume that first", 409)
+            raise manage.RefusedError(409, "resume that first")
         resumed.append(job)
 
     monkeypatch.setattr(manage, "_print_state", lambda _: None)
-    try:
-        manage.resume.callback.__wrapped__(SimpleNamespace(resume=resume), ("first", "second"), False, False)
-    finally:
-        assert resumed == ["first", "second"]
+    manage.resume.callback.__wrapped__(SimpleNamespace(resume=resume), ("first", "second"), False, False)
+    assert resumed == ["first", "second"]
 
 
 def test_the_start_of_a_resumed_job_counts_in_its_time():
@@ -122,4 +124,4 @@ def test_time_in_which_no_controller_serves_does_not_age_an_ended_job(is_paused)
     if not is_paused:
         world.take_over()
     world.run(1)
-    assert world.core.retention._ages.age_s(world.now, world.now - 52) == pytest.approx(2, abs=1)
+    assert world.core.ages.age_s(world.now, world.now - 52) == pytest.approx(2, abs=1)
