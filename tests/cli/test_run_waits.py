@@ -5,6 +5,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
+from ebbtide.protocol.api import job_id
 from tests.conftest import eventually, run_command
 
 
@@ -39,3 +40,27 @@ def test_commands_that_follow_jobs_end_when_down_suspends_those(start_cluster, t
         run_command("down", "-C", cluster.directory, cwd=tmp_path)
         assert [process.wait(30) for process in (run, one, several)] == [os.EX_TEMPFAIL, 1, 1]
     assert len(os.listdir(tmp_path)) == 500
+    assert run_command("wait", "-C", cluster.directory, "sh", "quick", cwd=tmp_path, status=os.EX_TEMPFAIL)
+
+
+def test_wait_sees_a_job_end_while_an_earlier_one_runs_on(cluster, client, tmp_path):
+    """Otherwise `retain_s` could delete it first."""
+    (case := tmp_path / "case").mkdir()
+    slow, quick = (client.run(["sleep", seconds], 1, directory=case).id for seconds in ("600", "3"))
+    command = [sys.executable, "-m", "ebbtide", "wait", "-C", cluster.directory, slow, quick]
+    with subprocess.Popen(["timeout", "100", *command], stderr=subprocess.PIPE, text=True) as waiting:
+        first = waiting.stderr.readline()
+        client.cancel(slow)
+    assert first.startswith(f"{quick} (sleep) completed")
+
+
+def test_a_submission_that_gets_no_answer_names_its_job(cluster, tmp_path):
+    script = """if True:
+        import ebbtide.cli.main as main, ebbtide.client as client
+        def lose_reply(*_, **__):
+            raise client.UnreachableError("no controller answered")
+        client.Client._post = lose_reply
+        main.main()"""
+    command = [sys.executable, "-c", script, "run", "-C", cluster.directory, "-n", "1", "--submission-id", "k", "true"]
+    done = subprocess.run(command, cwd=tmp_path, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    assert done.returncode == os.EX_TEMPFAIL and job_id("k") in done.stderr

@@ -166,6 +166,12 @@ async def test_uploads_and_request_ids_are_each_users_own(rig: Rig) -> None:
     assert (await rig.ask("POST", "/v1/jobs", PRIVATE, key="alice~k", token=bob))[0] == 400
 
 
+async def test_an_operator_cannot_be_locked_out_by_renewing_their_own_token(rig: Rig) -> None:
+    token = (await rig.ok("POST", "/v1/users", {"name": "ada", "role": "operator"}))["token"]
+    assert (await rig.ask("POST", "/v1/users/ada/renew", token=token))[0] == 409
+    assert (await rig.ask("GET", "/v1/jobs", token=token))[0] == 200
+
+
 async def test_an_ended_token_stays_dead_on_every_controller(rig: Rig) -> None:
     first, second = rig.settings
     await rig.start(second, leading=False)

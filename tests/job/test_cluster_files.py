@@ -8,6 +8,7 @@ from ebbtide import JobError
 from ebbtide.base.history import History
 from ebbtide.cluster import ClusterConfig
 from ebbtide.cluster.cluster import configure
+from ebbtide.job.environment import looks_secret
 from ebbtide.job.loading.project import plan
 from ebbtide.job.loading.whole_folder import plan_folder
 from ebbtide.store.blobs import DirectorySpec
@@ -50,3 +51,8 @@ def test_a_clusters_secrets_are_known_under_any_name_and_outside_its_directory(t
     History("client", tmp_path / "cases").close()
     for files in plan(f"{tmp_path}/job.py:Solver", ["**/*"]).files, plan_folder(tmp_path).files:
         assert {str(file.relative_to(tmp_path)) for file in files if file.is_file()} == set(own)
+
+
+def test_a_password_in_a_url_is_known_whatever_its_characters():
+    assert all(looks_secret("URL", url) for url in ("postgres://me:a/b@db/runs", "smtp://me@example.org:a@mail"))
+    assert not any(looks_secret("URL", url) for url in ("ssh://git@host:22/repo", "https://host/repo.git@v1"))

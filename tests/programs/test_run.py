@@ -1,5 +1,6 @@
 """`ebbtide run` in the place of `mpiexec`, on a real cluster."""
 
+import ctypes
 import os
 import pty
 import re
@@ -187,8 +188,17 @@ def test_changed_and_moved_files_keep_who_may_use_them(start, case):
         with suppress(PermissionError):
             os.chown(case / name, 4322, 4323)
     expected = [access(case / name) for name in names]
-    assert start("echo 2 >> log; mv old new; mv team team.old").wait(PATIENCE_S) == 0
+    assert start("echo 2 | tee -a log > old; mv old new; mv team team.old").wait(PATIENCE_S) == 0
     assert [access(case / name) for name in names.values()] == expected
+
+
+def test_files_come_back_to_folders_that_are_read_only(start, case):
+    def obey_modes():
+        ctypes.CDLL(None).prctl(24, 1)  # PR_CAPBSET_DROP of CAP_DAC_OVERRIDE, which only root has
+
+    before = "mkdir opened closed; echo 1 > closed/log; chmod 555 opened closed"
+    _, left = plainly(case, before, script := "chmod u+w opened; echo new > opened/new; echo 2 >> closed/log")
+    assert (start(script, preexec_fn=obey_modes).wait(PATIENCE_S), contents(case.parent)) == (0, left)
 
 
 def test_newer_and_unshipped_files_are_kept_and_named(start, client, job, case, go):

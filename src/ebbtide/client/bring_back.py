@@ -167,13 +167,23 @@ class _Update:
         self._hard_links[entry.inode] = draft
 
     def _find_origins(self) -> dict[Path, Path]:
-        """The shipped name of each moved file, known by its size and time, and of folders around it."""
+        """The shipped name of each file and folder that the job has moved.
+
+        A listing lacks it if a rank has moved or was not traced. An unchanged file is then known by its size and time.
+        """
         gone = {was[2:]: path for path, was in self._folder.versions.items() if was[2:] and path in self._entries}
         origins = {}
         for path, entry in self._entries.items():
-            is_untouched = self._folder.versions.get(path, ())[2:] == (entry.size, entry.modified_ns)
-            if stat.S_ISREG(entry.mode) and not is_untouched and (entry.size, entry.modified_ns) in gone:
-                origins[path] = old = gone[entry.size, entry.modified_ns]
+            is_untouched = self._folder.versions.get(path, ())[2:] == (looks := (entry.size, entry.modified_ns))
+            old = (
+                self._local(os.fsdecode(entry.origin))
+                if entry.origin
+                else path
+                if is_untouched
+                else gone.get(looks, path)
+            )
+            if entry.mode and old != path and old in self._folder.versions:
+                origins[path] = old
                 while path.name == old.name and path != old and old.parent in self._entries:
                     path, old = path.parent, old.parent
                     origins.setdefault(path, old)

@@ -221,16 +221,19 @@ class Changes(NamedTuple):
 
     paths: set[bytes]
     pieces: dict[int, set[int]]  # for each file that was written, by inode, the pieces that were overwritten
+    first_inodes: dict[bytes, int]  # what each name that has changed stood for at first
 
 
 def changes_between(journal: Path, first: int, end: int = END) -> Changes:
-    changes = Changes(set(), {})
+    changes = Changes(set(), {}, {})
     with fenced_if_missing():
         for folder in (journal / str(interval) for interval in intervals_in(journal) if first <= interval < end):
             for name in os.listdir(folder):
                 kind, *numbers = name.split(".")
                 if kind in ("name", "file"):
                     changes.paths.add((was := decode_entry((folder / name).read_bytes())).path)
+                    if kind == "name":
+                        changes.first_inodes.setdefault(was.path, was.inode)
                     if kind == "name" and was.size:  # if no link keeps the file, a new one may get its number
                         changes.pieces.setdefault(was.inode, set()).update(pieces_between(0, was.size))
                 if kind in ("file", "piece"):

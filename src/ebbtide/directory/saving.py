@@ -62,6 +62,9 @@ class Survey:
                 changed.add(entry.path)
         # A listing has all the names of a shipped file or none, since only it can tell which are still one file.
         changed.update(twin for path in changed & shipped.twins.keys() for twin in shipped.twins[path])
+        as_shipped = shipped.paths.keys() - {entry.path for entry in self.base.entries}
+        self._origins = {inode: path for path, inode in changes.first_inodes.items() if inode and path in as_shipped}
+        self._never_replaced = as_shipped - changes.first_inodes.keys() - unstored - set(untold)
         self.changed = sorted(changed)
         self.unchanged = [entry for entry in self.base.entries if entry.path not in changed]
 
@@ -91,7 +94,8 @@ class Survey:
                     stored = []
             parts += stored
             checksums += checksum
-        return structs.replace(entry, checksums=bytes(checksums)), parts
+        origin = entry.path if entry.path in self._never_replaced else self._origins.get(entry.inode, old.origin)
+        return structs.replace(entry, checksums=bytes(checksums), origin=origin), parts
 
     def _can_stay(self, spans: Iterable[Span]) -> bool:
         return not any(span.key in self._wasteful for span in spans)

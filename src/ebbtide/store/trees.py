@@ -46,6 +46,7 @@ class Entry(Struct, frozen=True, array_like=True):
     is_appended: bool = False  # there too: the rank has added to its end, so another rank's equal version is no copy
     set_up: bytes | None = None  # there too: the checksums with which the rank set it up; see `directory/sharing.py`
     is_only_held: bool = False  # elsewhere: a rank has the file open or mapped, and need not have changed it
+    origin: bytes = b""  # the path with which this very file was shipped, if that is known
 
     def part(self, start: int, length: int) -> Iterator[Span]:
         """The spans that hold this range of the contents."""
