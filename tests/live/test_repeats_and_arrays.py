@@ -1,10 +1,12 @@
 """What the names in an array's options mean, and when a repeated submission is the same one."""
 
+import os
+
 import pytest
 
 from ebbtide.client.errors import RefusedError
 from ebbtide.client.submission import JobConfig, prepare
-from ebbtide.client.upload import as_packed_by_0_2
+from ebbtide.client.upload import INLINE_BYTES, as_packed_by_0_2
 
 GROW = """
 import ebbtide
@@ -51,3 +53,20 @@ def test_a_repeat_with_another_variable_is_refused_in_the_older_packing_too(clie
     assert client.submit("grow.py:Grow", submission_id="mesh").id == first.id
     with pytest.raises(RefusedError, match="different job"):
         client.submit("grow.py:Grow", submission_id="mesh", env={"MESH": "fine"})
+
+
+@pytest.mark.parametrize(("size", "top"), [(1, ""), (1, "ebbtide.Input('cache')"), (INLINE_BYTES + 1, "")])
+def test_files_keep_their_times_and_a_repeat_may_have_others(client, tmp_path, size, top):
+    (tmp_path / "grow.py").write_text(
+        "import os" + GROW.replace('n state["size"]', "n os.stat('cache').st_mtime") + top
+    )
+    (cache := tmp_path / "cache").write_bytes(bytes(size))
+    os.utime(cache, (1e9, 1e9))
+    options = {"include": ["cache"], "submission_id": tmp_path.name}
+    job = client.wait(client.submit("grow.py:Grow", **options).id, 120).id
+    assert client.result(job) == 1e9
+    cache.touch()
+    assert client.submit("grow.py:Grow", **options).id == job
+    cache.write_bytes(b"x" * size)
+    with pytest.raises(RefusedError, match="different job"):
+        client.submit("grow.py:Grow", **options)

@@ -2,9 +2,11 @@
 
 import importlib
 import io
+import os
 import zipfile
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from pathlib import Path
 from typing import IO, Any, cast
 
@@ -21,6 +23,7 @@ from ebbtide.job.loading import shipping
 from ebbtide.job.loading.project import Plan
 from ebbtide.job.numerics import describe_dtype
 from ebbtide.job.tiles import Box, slabs, whole
+from ebbtide.job.values import checksum
 from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
@@ -36,6 +39,7 @@ class LargeFiles(Struct, frozen=True):
 
     files: Plan | None  # None if they are in the submission's `code`
     inputs: Sequence[InputFile]
+    compared: bytes = b""  # that `code` in the form in which repeats are compared
 
 
 class LargeSubmission(api.Submission, frozen=True, kw_only=True):
@@ -56,13 +60,34 @@ class _DiscardedObjects:
 
 def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFile]) -> api.Submission:
     """Adds the job's files and inputs to a submission that has no code yet."""
-    code, inline = io.BytesIO(), files.size <= INLINE_BYTES
-    if inline:
-        shipping.write(files, code)
-    submission = structs.replace(submission, code=code.getvalue())
-    if inline and not inputs:
-        return submission
-    return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None if inline else files, inputs))
+    if files.size > INLINE_BYTES:
+        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(files, inputs))
+    submission, compared = structs.replace(submission, code=_packed(files)), _packed(_as_compared(files))
+    if inputs:
+        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None, inputs, compared))
+    return _with_contents(submission, compared)
+
+
+def _packed(files: Plan) -> bytes:
+    shipping.write(files, code := io.BytesIO())
+    return code.getvalue()
+
+
+def _as_compared(files: Plan) -> Plan:
+    """What a repeated submission must have alike: neither the times, nor a file that this command prints to."""
+    printed_to = {Path(os.path.realpath(f"/proc/self/fd/{descriptor}")) for descriptor in (1, 2)}
+    return replace(files, files=[file for file in files.files if file not in printed_to], keeps_times=False)
+
+
+def _with_contents(submission: api.Submission, compared: bytes) -> api.Submission:
+    environment = structs.replace(submission.environment, contents=checksum([compared]))
+    return structs.replace(submission, environment=environment)
+
+
+def _with_index(code: bytes, index: BundleIndex) -> bytes:
+    with zipfile.ZipFile(bundle := io.BytesIO(code), "a") as zipped:
+        zipped.writestr(zipfile.ZipInfo(INDEX_MEMBER), msgspec.msgpack.encode(index))
+    return bundle.getvalue()
 
 
 @contextmanager
@@ -77,11 +102,11 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
     begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, api.COPY_S), type=Upload)
     try:
         catalog = _store(objects_to_write(transport, begun) if begun.name else _DiscardedObjects(), large)
-        code = io.BytesIO(submission.code)
-        with zipfile.ZipFile(code, "a") as zipped:
-            zipped.writestr(zipfile.ZipInfo(INDEX_MEMBER), msgspec.msgpack.encode(catalog))
+        timeless = _store(_DiscardedObjects(), LargeFiles(large.files and _as_compared(large.files), ()))
+        compared = _with_index(large.compared, structs.replace(catalog, files=timeless.files))
         fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
-        yield structs.replace(api.Submission(**fields), code=code.getvalue(), upload=begun.name or SKIPPED_UPLOAD)
+        rest = _with_contents(api.Submission(**fields), compared)
+        yield structs.replace(rest, code=_with_index(submission.code, catalog), upload=begun.name or SKIPPED_UPLOAD)
     except BaseException:
         # This does nothing if the job was made after all. The controller would otherwise wait for an hour.
         with suppress(ClientError):

@@ -101,6 +101,7 @@ class Environment(Struct, frozen=True):
     chosen: list[str] = []  # those that were given by name. A repeated submission must give them the same values
     packages: dict[str, str] = {}  # the versions of the installed packages that the job imports
     remarks: list[str] = []  # for the submitter, once the job is accepted: which variables were left out
+    contents: str = ""  # the checksum that its bundle would have without the files' times, which a repeat may change
 
 
 class Submission(Struct, frozen=True):

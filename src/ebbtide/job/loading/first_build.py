@@ -10,6 +10,7 @@ import sys
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -71,7 +72,7 @@ def build(
             raise JobError(advice)
     _name("The build has read files that the blocks will lack", built.read.difference(chosen.files), chosen)
     _name("These hidden files are not shipped", chosen.hidden, chosen)
-    return chosen, built
+    return replace(chosen, keeps_times=True), built
 
 
 def python_path(variables: Mapping[str, str]) -> dict[str, str]:

@@ -50,7 +50,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 written.append((path, member))
             for path, target in sorted(chosen.links.items()):
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
-                member.comment = b"%d" % path.lstat().st_mtime_ns
+                member.comment = b"%d" % path.lstat().st_mtime_ns if chosen.keeps_times else b""
                 zipped.writestr(member, os.fsencode(target))
             for name, first in twins.items():
                 zipped.writestr(_member(name, _HARD_LINK), first)

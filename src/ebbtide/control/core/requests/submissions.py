@@ -42,7 +42,9 @@ class Submissions:
         core = self._core
         if job := core.jobs.get(job_id(key)):
             known = job.submitted
-            same = (known.key, as_json(known.spec), known.code_checksum) == (key, as_json(spec), code_checksum)
+            contents = (known.environment or _EMPTY).contents or known.code_checksum
+            same = known.code_checksum == code_checksum or contents == environment.contents
+            same = same and (known.key, as_json(known.spec)) == (key, as_json(spec))
             same = same and _chooses_alike(known.environment, environment) and known.after in (None, _as_one(after))
             if not (same and same_params(known.spec, spec) and _starts_alike(known, start)):
                 raise DifferentJobError(f"the key {plain_key(key)!r} was used for a different job, {job.id}")
