@@ -48,6 +48,14 @@ static void fork_in_handler(void) {
     ualarm(0, 0);
 }
 
+static void end_now(int number) { _exit(MPI_Finalize()); }
+
+static void finalize_in_handler(void) {
+    signal(SIGALRM, end_now);
+    alarm(1);
+    MPI_Recv(NULL, 0, MPI_INT, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
 static void get_accumulate(void) {
     MPI_Win window;
     MPI_Datatype strided;
@@ -139,7 +147,7 @@ int main(int count, char** arguments) {
         MPI_Init(NULL, NULL);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
-               DO(start_all) || DO(meet_in_finalize));
+               DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler));
         MPI_Finalize();
     }
     puts("done");

@@ -61,6 +61,7 @@ static void wait_for_lock(bool wakes_sleeper) {
 }
 
 void lock(void) {
+    if (is_in_library) die(EDEADLK, "a signal handler has called MPI while its thread was within MPI");
     is_in_library = true;
     if (lock_waiters || pthread_mutex_trylock(&mutex)) wait_for_lock(false);
 }
