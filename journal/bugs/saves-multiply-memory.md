@@ -13,5 +13,6 @@ own.
 **Fix.** A shared page that equals its parent's or elder sibling's gets the same slot. A restore forks each process from the one with which it shares
 most, once that has its memory. Changed pages of mapped files are stored once, but restored apart. `mincore` tells which shared pages exist. The page
 of zeros is left out, from Linux 6.7 on.
+The holes of files that travel in the image are left out too. Resizes of 960 ranks, which once ran out of memory, were not tried again.
 
 **Test.** `tests/snapshot/test_memory_use.py`, and the case `untouched_memory` of `tests/snapshot/states.c`.

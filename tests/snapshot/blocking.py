@@ -12,6 +12,7 @@ import socket
 import struct
 import sys
 import tempfile
+import termios
 import time
 import tty
 import zlib
@@ -188,6 +189,15 @@ def wait_times_out(name):
     return timed(lambda: checked(libc[name](*arguments[name])))
 
 
+def terminal_read(least, tenths):
+    into, out = terminal()
+    (settings := termios.tcgetattr(out))[6][termios.VTIME : termios.VMIN + 1] = tenths, least
+    termios.tcsetattr(out, termios.TCSANOW, settings)
+    if least:
+        return long_read(lambda: (out, into), "read", "")[0] >= least
+    return os.read(out, 9)
+
+
 def busy(name):
     """These never wait, but look for signals as they go."""
     buffer, counts = ctypes.create_string_buffer(8 * SIZE), set()
@@ -219,6 +229,7 @@ def unsavable():
     yield from on_streams(tcp)
     yield from ((long_write, terminal, name) for name in ("write", "writev"))
     yield from ((connect_times_out, family) for family in (socket.AF_UNIX, socket.AF_INET))
+    yield from [(terminal_read, 60, 0), (terminal_read, 0, 22)]
     yield from ((busy, name) for name in ("readv", "sendfile"))
 
 

@@ -221,7 +221,9 @@ def looked_at():
             known |= {top / word / path.name: identity(path) for path in (top / "draft").iterdir()}
             known[top / word] = identity(top / "draft")
             os.rename(top / "draft", top / word)
+            (top / f"only-listed-{word}").touch()
         order = [os.listdir(top / word) for top in tops]
+        known |= {Path(entry): (identity(top)[0], entry.inode()) for top in tops for entry in os.scandir(top)}
         gate(word, suffix)
         assert [os.listdir(top / word) for top in tops] == order and len(order[0]) == 1200
         assert {path: identity(path) for path in known} == known and len(set(known.values())) == len(known)
@@ -268,6 +270,19 @@ def forked_pool(parent):
     os.write(end, bytes(8))
     assert not any(os.wait()[1] for _ in children) and table[0] == b"\3"
     assert used << 10 < 2 * size, used
+
+
+def sparse_files():
+    size, maps = 128 << 20, []
+    for fate in "named", "removed", "removed and closed", "memfd":
+        path = f"/dev/shm/{fate}"
+        os.ftruncate(file := os.memfd_create(fate) if fate == "memfd" else os.open(path, os.O_RDWR | os.O_CREAT), size)
+        maps.append(memory := map_and_close(file if "closed" in fate else os.dup(file), mmap.MAP_SHARED, size))
+        memory[size // 2] = b"b"
+        if "removed" in fate:
+            os.unlink(path)
+    gate()
+    assert all(memory[0] + memory[size // 2] + memory[size - 1] == b"\0b\0" for memory in maps)
 
 
 if __name__ == "__main__":

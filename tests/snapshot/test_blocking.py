@@ -10,6 +10,7 @@ import pytest
 
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.setup import Mode
+from tests.docs.pages import ROOT
 from tests.snapshot import blocking
 from tests.snapshot.rig import Run
 
@@ -38,6 +39,16 @@ async def test_each_call_on_each_kind_of_descriptor_ends_as_in_a_plain_process(c
         found, expected = await run.finish(), (await plain.communicate())[0].decode()
     assert found.splitlines() == expected.splitlines()[1:]
     assert bool(saves) == (cases == "savable")
+
+
+async def test_a_terminals_timeout_ends_though_stops_come_more_often():
+    code = "from tests.snapshot import blocking; print(blocking.terminal_read(0, 10), flush=True)"
+    async with Run(sys.executable, "-c", code, env={"PYTHONPATH": str(ROOT)}) as run, asyncio.timeout(50):
+        while not run.output:
+            await run.rank.freeze()
+            run.rank.thaw()
+            await asyncio.sleep(0.1)
+        assert await run.finish() == "b''"
 
 
 @pytest.mark.parametrize("act", ["checkpoint", "move"])

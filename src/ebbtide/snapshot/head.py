@@ -76,6 +76,8 @@ class HomeEntry(Struct, array_like=True):
     modified_ns: int
     contents: Span | None = None
     target: bytes = b""  # of a symbolic link, or the first name of a hard link
+    size: int = 0  # if `contents` are only its first part
+    other_parts: dict[int, Span] = {}  # by their offsets
 
 
 # Open files.
@@ -215,6 +217,7 @@ class PosixTimer(Struct):
     event: bytes  # a sigevent
     left: bytes  # an itimerspec
     due_ns: int | None = None  # on its clock, if it was set for a time of day or has a signal waiting; see `timers`
+    has_run_out: bool = False  # so setting it for that time sends the signal again
 
 
 class EndedChild(Struct):

@@ -33,7 +33,8 @@ def save(home: str, plan: pages.Plan) -> tuple[list[HomeEntry], dict[int, str]]:
                 case stat.S_IFLNK:
                     entry.target = os.fsencode(os.readlink(path))
                 case stat.S_IFREG:
-                    entry.contents = plan.add_file(path, status.st_size)
+                    entry.size, entry.other_parts = status.st_size, plan.add_file(path, status)
+                    entry.contents = entry.other_parts.pop(0)
                 case stat.S_IFCHR | stat.S_IFBLK:
                     raise Unsavable(path, Refusal.KERNEL_FILE)
     return entries, paths
@@ -54,7 +55,9 @@ def restore(home: str, entries: list[HomeEntry], contents: memoryview) -> None:
         path = top + entry.path
         if entry.contents:
             with open(path, "wb") as file:
-                file.write(pages.within(contents, entry.contents))
+                pages.write_file(
+                    file, {0: entry.contents} | entry.other_parts, entry.size or entry.contents.size, contents
+                )
         elif stat.S_ISREG(entry.mode):
             os.link(top + entry.target, path, follow_symlinks=False)
         elif stat.S_ISLNK(entry.mode):

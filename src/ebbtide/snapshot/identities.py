@@ -15,6 +15,7 @@ from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.view import View
 
 _KEPT_ELSEWHERE = 64  # names; a restore does not make those files anew, but a host has its own number for their device
+_KEPT_FROM_LISTINGS = 256  # names; each costs every capture a `stat`, and few programs read a listing's inode numbers
 _NUMBER_BITS = 48  # a file that has got a number that is taken is shown with other bits above these
 
 
@@ -28,6 +29,7 @@ class Identities:
         self._devices: dict[int, int] = {}  # a permutation, so that a new file lies on the device of its old folder
         self._seen: set[str] = set()
         self._seen_elsewhere: dict[str, None] = {}  # the latest last
+        self._listed: dict[str, None] = {}
 
     def known(self, now: Inode) -> Inode:
         """The identity by which the rank knows a file."""
@@ -45,9 +47,10 @@ class Identities:
         if self._view.mount_of(path):
             self._seen.add(path)
         elif self._view.is_watched(path):
-            self._seen_elsewhere[path] = self._seen_elsewhere.pop(path, None)
-            if len(self._seen_elsewhere) > _KEPT_ELSEWHERE:
-                del self._seen_elsewhere[next(iter(self._seen_elsewhere))]
+            _note_latest(self._seen_elsewhere, path, _KEPT_ELSEWHERE)
+
+    def note_listed(self, path: str) -> None:
+        _note_latest(self._listed, path, _KEPT_FROM_LISTINGS)
 
     def note_new_name(self, old: str, new: str) -> None:
         """Before a rename or a link."""
@@ -57,7 +60,7 @@ class Identities:
 
     def save(self, head: Head) -> None:
         head.retired_inodes = sorted(self._retired)
-        for path in [*sorted(self._seen), *self._seen_elsewhere]:
+        for path in [*sorted(self._seen), *self._listed, *self._seen_elsewhere]:
             try:
                 head.seen_inodes[os.fsencode(self._view.inside(path))] = self.of(path)
             except OSError:
@@ -86,3 +89,9 @@ class Identities:
         self.differ |= now != old
         if self._known.setdefault(now, old) != old:
             self._retired.add(old)
+
+
+def _note_latest(paths: dict[str, None], path: str, most: int) -> None:
+    paths[path] = paths.pop(path, None)
+    if len(paths) > most:
+        del paths[next(iter(paths))]

@@ -125,8 +125,7 @@ def on_entry(tree: Tree, task: Task) -> None:
         if note.done:
             after.number, after.result = note.number, _AGAIN if goes_on else note.done
         elif not goes_on:
-            is_connecting = name == "connect" and not transfers.protocol(task, arguments[0]).startswith(b"UNIX")
-            after.result = -(errno.EINPROGRESS if is_connecting else errno.EAGAIN)
+            after.result = _result_of_a_timeout(task, name, arguments)
         note.settled, task.unfinished = not goes_on, note
         if goes_on:
             task.interrupt()
@@ -169,6 +168,9 @@ def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> 
         seconds, part = task.read_words(address, 2)
         note.deadline_ns = min(offsets.now_ns() + seconds * 10**9 + part * _COUNTED_DOWN[name][1], 1 << 62)
         return note if seconds or part else None
+    note.socket_options = waits = transfers.terminal_waits(task, name, registers.arguments)
+    if waits and not 0 < result < waits[socket.SO_RCVLOWAT]:  # with a VMIN, the time counts only from the first byte
+        return note if result == _AGAIN_IF_ASKED and not waits[socket.SO_RCVLOWAT] else None
     if result in (-errno.EINTR, _AGAIN_FOR_THE_REST):
         if (timeout_ns := _timeout_ns(task, name, registers)) is not None:
             is_the_rest = name.endswith("nanosleep")  # the kernel may have written what is left
@@ -182,6 +184,13 @@ def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> 
         note.done, note.began_ns = result, began_ns if name in transfers.READS else offsets.now_ns()
         return note
     return None
+
+
+def _result_of_a_timeout(task: Task, name: str, arguments: tuple[int, ...]) -> int:
+    protocol = transfers.protocol(task, arguments[0])
+    if name in transfers.READS and not protocol:  # a terminal's
+        return 0
+    return -(errno.EINPROGRESS if name == "connect" and not protocol.startswith(b"UNIX") else errno.EAGAIN)
 
 
 def _options_heeded(task: Task, name: str, arguments: tuple[int, ...], done: int) -> list[tuple[int, int]]:

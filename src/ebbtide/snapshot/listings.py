@@ -26,13 +26,13 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     """Turns the call into an `lseek` past the entries that it is given. False if it is left to the kernel."""
     descriptor, address, room = as_int(registers.arguments[0]), registers.arguments[1], as_int(registers.arguments[2])
     link = f"/proc/{task.tid}/fd/{descriptor}"
-    if not tree.view.mount_of(tree.view.from_kernel(os.readlink(link))):
+    if not tree.view.mount_of(path := tree.view.from_kernel(os.readlink(link))):
         return False
     (position, flags), inode = procfs.position_and_flags(task.tid, descriptor), procfs.inode(os.stat(link))
     if flags & os.O_PATH:
         return False
     if not (listing := tree.listings.pop(inode, None)) or not position:
-        listing = _read(tree, link, inode[0])
+        listing = _read(tree, link, path, inode[0])
     at, given = bisect.bisect_left(listing, (position + 1,)), bytearray()
     if has_more := at < len(listing):
         tree.listings = dict([*tree.listings.items(), (inode, listing)][-_KEPT:])
@@ -52,7 +52,7 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     return True
 
 
-def _read(tree: Tree, link: str, device: int) -> list[tuple[int, bytes]]:
+def _read(tree: Tree, link: str, path: str, device: int) -> list[tuple[int, bytes]]:
     """Each position, with the entries that have it."""
     found, buffer = dict[int, bytes](), ctypes.create_string_buffer(1 << 15)
     folder = restorable.open_as_before(link, os.O_RDONLY | os.O_DIRECTORY)
@@ -63,6 +63,8 @@ def _read(tree: Tree, link: str, device: int) -> list[tuple[int, bytes]]:
                 number, _, size, kind = _ENTRY.unpack_from(entries, at)
                 name, at = entries[at + _ENTRY.size : at + size].partition(b"\0")[0], at + size
                 position = _FIRST.get(name) or 3 + zlib.crc32(name) % _POSITIONS
+                if name not in _FIRST:
+                    tree.identities.note_listed(f"{path}/{os.fsdecode(name)}")
                 entry = _ENTRY.pack(tree.identities.known((device, number))[1], position, size, kind) + name
                 found[position] = found.get(position, b"") + entry.ljust(size, b"\0")
     finally:

@@ -5,6 +5,8 @@ import errno
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
+from functools import partial
+from typing import IO
 
 import numpy as np
 from msgspec import Struct
@@ -17,6 +19,7 @@ from ebbtide.snapshot.ptrace import syscall
 from ebbtide.snapshot.runs import Mask
 from ebbtide.snapshot.write_watch import WriteWatch, only_read
 
+WORTH_SEARCHING_BYTES = 1 << 20  # for holes
 _MOST_RUNS, _MOST_PAGES = 1024, 1 << 18  # in one call
 _HASHED_AT_ONCE = 256  # so many pages stay in the processor's cache
 # Bits in the top byte of a page's entry in /proc/PID/pagemap.
@@ -107,8 +110,11 @@ class Plan:
         _read_range(pid, start, contents := memoryview(bytearray(max(end - start, 0))))
         return self._add(len(contents), lambda view: view.__setitem__(slice(None), contents))
 
-    def add_file(self, path: str, size: int) -> Span:
-        return self._add(size, lambda view: _read_file(path, view))
+    def add_file(self, path: str, status: os.stat_result) -> dict[int, Span]:
+        """Its parts by their offsets, without its holes. The first is at 0, though it may be empty."""
+        is_sparse = status.st_size - 512 * status.st_blocks >= WORTH_SEARCHING_BYTES
+        stretches = {0: 0} | dict(_data_of(path, status.st_size)) if is_sparse else {0: status.st_size}
+        return {start: self._add(end - start, partial(_read_file, path, start)) for start, end in stretches.items()}
 
     def _add(self, size: int, fill: Callable[[memoryview], None]) -> Span:
         self._parts.append((span := Span(self.size, size), fill))
@@ -124,6 +130,23 @@ class Plan:
 
 def within(pages: memoryview, span: Span) -> memoryview:
     return pages[span.offset : span.offset + span.size]
+
+
+def write_file(file: IO[bytes], parts: dict[int, Span], size: int, pages: memoryview) -> None:
+    for offset, span in parts.items():
+        file.seek(offset)
+        file.write(within(pages, span))
+    file.truncate(size)
+    file.flush()
+
+
+def have_contents(pid: int, start: int, end: int) -> Mask:
+    """For each page, whether it is not all zeros."""
+    scratch, found = np.zeros((_HASHED_AT_ONCE, PAGE_BYTES // 8), np.int64), []
+    for at in range(start, end, scratch.nbytes):
+        _read_range(pid, at, (part := scratch[: (end - at) // PAGE_BYTES]).data.cast("B"))
+        found.append(part.any(axis=1))
+    return np.concatenate(found)
 
 
 def backed_bytes(pid: int, start: int, end: int) -> int:
@@ -198,7 +221,19 @@ def _transfer(name: str, pid: int, numbers: Numbers, slots: Numbers, pages: memo
     return True
 
 
-def _read_file(path: str, view: memoryview) -> None:
+def _data_of(path: str, size: int) -> Iterator[tuple[int, int]]:
+    with open(path, "rb", buffering=0) as file:
+        end = 0
+        try:
+            while (start := file.seek(end, os.SEEK_DATA)) < size:
+                yield start, min(end := file.seek(start, os.SEEK_HOLE), size)
+        except OSError as error:
+            if error.errno != errno.ENXIO:  # only a hole is left
+                raise
+
+
+def _read_file(path: str, offset: int, view: memoryview) -> None:
     with open(path, "rb") as file:
+        file.seek(offset)
         if file.readinto(view) != len(view):
             raise OSError(f"{os.path.realpath(path)} has shrunk while the rank stood still")

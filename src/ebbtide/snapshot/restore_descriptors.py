@@ -203,11 +203,7 @@ class OpenFiles:
 
     def _make_nameless(self, nameless: NamelessFile, contents: memoryview) -> int:
         file = self._stack.enter_context(os.fdopen(self._open_nameless(nameless), "r+b"))
-        for offset, span in nameless.parts.items():
-            file.seek(offset)
-            file.write(pages.within(contents, span))
-        file.truncate(nameless.size)
-        file.flush()
+        pages.write_file(file, nameless.parts, nameless.size, contents)
         if nameless.inode:
             self._tree.identities.keep(procfs.inode(os.fstat(file.fileno())), nameless.inode)
         if nameless.attributes:  # last of all, since the mode may forbid opening the file again

@@ -30,7 +30,7 @@ from ebbtide.snapshot.tree import Removal, Tree
 
 LARGEST_LIBRARY_BYTES = 2 << 30
 LARGEST_HASHED_INPUT_BYTES = 64 << 20
-_WORTH_SEARCHING_BYTES, _PAGES_AT_ONCE = 1 << 20, 1 << 16
+_PAGES_AT_ONCE = 1 << 16
 _DELETED = re.compile(r"( \(deleted\)|/\.nfs[0-9a-f]{24})$")  # NFS renames a deleted file that is still open
 _NEVER_NAMED = re.compile(r"/#\d+ \(deleted\)$")  # made with O_TMPFILE
 _MAYMOVE, _FIXED, _DONTUNMAP = 1, 2, 4  # flags of `mremap`
@@ -67,7 +67,7 @@ class Sources:
             raise Unsavable(name, Refusal.DELETED_FOLDER)
         source = self._without_name(name, inode, writes, status)
         if not (file := self._head.nameless[source.index]).attributes:
-            file.size, file.parts = status.st_size, {0: self._plan.add_file(link, status.st_size)}
+            file.size, file.parts = status.st_size, self._plan.add_file(link, status)
             had_name = inode in (one.inode for one in self._tree.removals.values())
             file.may_get_name = bool(_NEVER_NAMED.search(name)) and not had_name
             if not name.startswith("/memfd:"):
@@ -251,9 +251,17 @@ class Sources:
 
 
 def _stretches_in_use(task: Task, area: Area, size: int) -> list[tuple[int, int]]:
-    """Within the mapping's first `size` bytes. Reading an untouched page of shared memory would make it resident."""
-    if size < _WORTH_SEARCHING_BYTES or not area.name.startswith(("/dev/zero", "/memfd:")):
+    """Within the mapping's first `size` bytes."""
+    if size < pages.WORTH_SEARCHING_BYTES:
         return [(0, size)]
+    if not area.name.startswith(("/dev/zero", "/memfd:")) or (are_used := _exist(task, area, size)) is None:
+        are_used = pages.have_contents(task.pid, area.start, area.start + size)
+    used = np.flatnonzero(are_used)
+    return [(start, start + length) for start, _, length in (runs.join(used, used) * PAGE_BYTES).tolist()]
+
+
+def _exist(task: Task, area: Area, size: int) -> runs.Mask | None:
+    """For each page of shared memory, which reading would bring into being. None if some are swapped out."""
     step, states = _PAGES_AT_ONCE * PAGE_BYTES, bytearray()
     with task.borrowed():
         for at in range(0, size, step):
@@ -262,9 +270,8 @@ def _stretches_in_use(task: Task, area: Area, size: int) -> list[tuple[int, int]
     if (memory := procfs.fields("/proc/meminfo"))["SwapFree"] != memory["SwapTotal"] and any(
         each.start == area.start and each.has_own_pages for each in procfs.detailed_areas(task.pid)
     ):
-        return [(0, size)]  # a page that is swapped out looks untouched
-    used = np.flatnonzero(np.frombuffer(states, np.uint8) & 1)
-    return [(start, start + length) for start, _, length in (runs.join(used, used) * PAGE_BYTES).tolist()]
+        return None
+    return (np.frombuffer(states, np.uint8) & 1).astype(bool)
 
 
 def _is_code(path: str) -> bool:

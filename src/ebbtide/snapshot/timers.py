@@ -39,7 +39,9 @@ def save(tree: Tree, leader: Task, timer: procfs.Timer) -> PosixTimer:
         left = read()
     due_ns = tree.offsets.now_ns(timer.clock) + clocks.nanoseconds(left[16:]) - ticks * interval_ns
     is_for_a_time_of_day = timer.clock == time.CLOCK_REALTIME and timer.id in leader.process.absolute_timers
-    saved = PosixTimer(timer.clock, event, left, due_ns if ticks or (is_for_a_time_of_day and any(left[16:])) else None)
+    saved = PosixTimer(
+        timer.clock, event, left, due_ns if ticks or (is_for_a_time_of_day and any(left[16:])) else None, bool(ticks)
+    )
     if ticks:
         arm(tree, leader, timer.id, saved)
     return saved
@@ -58,9 +60,7 @@ def arm(tree: Tree, leader: Task, number: int, timer: PosixTimer) -> None:
 def is_sent_again(info: bytes, timers: dict[int, PosixTimer]) -> bool:
     """Whether `arm` brings this waiting signal back."""
     _, code, number, _ = _SIGNAL.unpack_from(info)
-    return (
-        code == _SI_TIMER and number in timers and timers[number].due_ns is not None and any(timers[number].left[:16])
-    )
+    return code == _SI_TIMER and number in timers and timers[number].has_run_out
 
 
 def _take_ticks(receiver: Task, timer: procfs.Timer) -> int:

@@ -4,6 +4,7 @@ import os
 import socket
 import stat
 import struct
+import termios
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -76,6 +77,18 @@ def aim_at_the_rest(task: Task, name: str, registers: Registers, done: int, enou
     return lambda count: count
 
 
+def terminal_waits(task: Task, name: str, arguments: Arguments) -> dict[int, int]:
+    """For a read of a terminal that does not wait for lines: its VMIN or VTIME, as the like option of a socket."""
+    with suppress(OSError, termios.error):  # it has been closed, or hung up
+        if name in READS and task.descriptor_name(arguments[0]).startswith("/dev/pts/"):
+            link = f"/proc/{task.tid}/fd/{as_int(arguments[0])}"
+            with open(os.open(link, os.O_RDONLY | os.O_NOCTTY | os.O_NONBLOCK), "rb", buffering=0) as terminal:
+                _, _, _, modes, _, _, settings = termios.tcgetattr(terminal)
+            if not modes & termios.ICANON and (least := settings[termios.VMIN]) != 1:
+                return {socket.SO_RCVLOWAT: least, socket.SO_RCVTIMEO: settings[termios.VTIME] * 10**8}
+    return {}
+
+
 def protocol(task: Task, descriptor: int) -> bytes:
     """Empty for what is not a socket."""
     with suppress(FileNotFoundError):
@@ -105,6 +118,8 @@ def _waits_for_more(task: Task, name: str, arguments: Arguments) -> bool:
         return False
     if name == "recvmmsg":  # the kernel has written what is left of its timeout
         return not flags & _MSG_WAITFORONE and (not arguments[4] or any(task.read_words(arguments[4], 2)))
+    if kind == stat.S_IFCHR and name in READS:
+        return bool(terminal_waits(task, name, arguments).get(socket.SO_RCVLOWAT))
     if name in READS:
         return _is_stream(task, descriptor) and not flags & (socket.MSG_PEEK | socket.MSG_OOB | socket.MSG_ERRQUEUE)
     return kind in (stat.S_IFSOCK, stat.S_IFCHR) or (kind == stat.S_IFIFO and name in WRITES)
