@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 from msgspec import structs
@@ -11,18 +11,17 @@ from numpy.typing import NDArray
 from ebbtide.base.work import Work
 from ebbtide.scheduler.admit_queue import Queue
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, OwnerQuota, Stage, Wait
+from ebbtide.scheduler.sizes import Sizes
 
 
-def admit(
-    demands: Sequence[Demand], quota_slots: int, most_workers: Callable[[int], float] = lambda width: math.inf
-) -> tuple[Queue, list[Wait]]:
+def admit(demands: Sequence[Demand], quota_slots: int, sizes: Sizes | None = None) -> tuple[Queue, list[Wait]]:
     """The jobs that may run: those that have started, and then new ones in order while all reservations fit.
 
     A job that waits for its owner's quota holds up only that owner's later jobs. `Queue` says who may pass a job that
-    waits for the pool's. `most_workers` is as in `Sizes`.
+    waits for the pool's. With no `sizes`, the quota is as one machine.
     """
     started = [d for d in demands if d.stage is not Stage.NEW]
-    queue, owners, waits = Queue(started, quota_slots), _OwnersRoom(started), []
+    queue, owners, waits = Queue(started, quota_slots, sizes), _OwnersRoom(started), []
     for asked in sorted((d for d in demands if d.stage is Stage.NEW), key=lambda d: (d.turn.place, d.submitted_at)):
         demand = asked
         if 0 < asked.size_before_pin < asked.size and asked.reserved > min(queue.free, owners.left(asked)):
@@ -32,7 +31,7 @@ def admit(
         if need > quota_slots:
             reason = f"it needs {need} slots, and the whole quota has {quota_slots}"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
-        elif demand.width > 1 and (size := need // demand.width) > (most := most_workers(demand.width)):
+        elif sizes and demand.width > 1 and (size := need // demand.width) > (most := sizes.most_workers(demand.width)):
             reason = f"it needs {size} workers of {demand.width} slots each, and the whole quota holds {most} of those"
             waits.append(Wait(demand.job, Cause.TOO_LARGE, need, reason))
         elif wait := owners.reserve(demand, need) or queue.offer(demand, need):
@@ -48,7 +47,7 @@ class _OwnersRoom:
         self._waiting: Counter[OwnerQuota] = Counter()
         for demand in started:
             if demand.owner_quota:
-                self._used[demand.owner_quota] += max(demand.reserved, demand.last_granted)
+                self._used[demand.owner_quota] += demand.kept_cores
 
     def left(self, demand: Demand) -> float:
         quota = demand.owner_quota

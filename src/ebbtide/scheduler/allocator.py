@@ -16,7 +16,6 @@ from collections.abc import Container, Sequence
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
-from ebbtide.scheduler.admit_queue import backfill_caps
 from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims, with_few_cuts
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
 from ebbtide.scheduler.effort import Effort
@@ -64,7 +63,7 @@ class Allocator:
         slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
         supply = Supply(now, ledger, sizes, match.jobs, slow, freeing)
         has = [demand.granted for demand in match.jobs]
-        caps = (yield from owners_caps(match.jobs)) | backfill_caps(match.jobs)
+        caps = (yield from owners_caps(match.jobs)) | match.queue.caps(match.jobs)
         allowed, gathering = within_quota(match.jobs, has, supply.quota_slots, caps)
         fair = allowed
         if supply.short:
@@ -109,7 +108,7 @@ class Allocator:
                 self._note_shortfall(plan, tenant, claim, supply)
             yield
 
-        _blame_caps(plan, tenants, caps)
+        _blame_caps(plan, tenants, caps, match.queue.is_handing_over)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         plan.leaving = {*leaving, *empty}
@@ -195,7 +194,7 @@ def _staying_in_one_piece(sharers: Sequence[Tenant], occupancy: Occupancy, slots
     return {t for t in sharers if t.is_packed or (not t.demand.sharing and not t.is_scattered(slots) and will_fit(t))}
 
 
-def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -> None:
+def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float], is_handing_over: bool) -> None:
     """Names the true cause for each waiting job that runs, and is allowed all that its cap leaves it."""
     capped = {t.demand.job: t.demand for t in tenants if t.cores >= caps.get(t.demand.job, math.inf) - ROUNDING}
     for place, wait in enumerate(plan.waits):
@@ -204,6 +203,8 @@ def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float]) -
         if demand.turn.is_backfilled:
             reason = "it started ahead of its turn, and gets no more cores until the jobs ahead of it have started"
             plan.waits[place] = Wait(wait.job, Cause.QUOTA, wait.size, reason)
+        elif is_handing_over:
+            plan.waits[place] = Wait(wait.job, Cause.QUOTA, wait.size, "the free cores are kept for a waiting job")
         else:
             reason = f"{demand.owner_quota} leaves it {caps[wait.job]:.4g} of the {demand.cores:.4g} that it wants"
             plan.waits[place] = Wait(wait.job, Cause.OWNER_QUOTA, wait.size, reason)

@@ -123,16 +123,22 @@ class Placement:
         for tenant in tenants:
             if sum(picker.reclaimable(tenant).values()) >= _least(tenant):
                 picker.reclaim(tenant, _least(tenant))
-        for tenant in (tenant for tenant in tenants if not tenant.size):
+        waiting = []
+        # A job that could not be moved later must not take the only room that a wider one will have.
+        for tenant in sorted(
+            (t for t in tenants if not t.size), key=lambda t: (not t.demand.gives_way, -t.demand.width)
+        ):
             least = _least(tenant)
             if least <= sum(self._rooms_to_run(tenant, least, wanted=False).values()):
                 picker.reclaim(tenant, least)
                 more = least - tenant.size
                 picker.take(tenant, more, self._rooms_to_run(tenant, more, wanted=False))
-        for tenant in (tenant for tenant in tenants if not tenant.size):
-            least = _least(tenant)
-            is_hopeless = supply.is_full and least * tenant.has > supply.cores + supply.coming
-            self.stranded += self._wait(tenant, least, keep=0 if is_hopeless else least, size=least)
+            elif tenant.demand.width > 1 and supply.quota_slots - supply.cores < self._cores_for(tenant, least):
+                self._wait_to_recover(tenant)
+            else:
+                waiting.append(tenant)
+        for tenant in sorted(waiting, key=least_slack_first):
+            self._wait_to_recover(tenant)
         served = [tenant for tenant in tenants if tenant.size]
         for tenant in served:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
@@ -141,6 +147,13 @@ class Placement:
                 picker.take(tenant, more, picker.rooms(tenant, more, wanted=False))
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
             self._effort.count_grant(tenant)
+
+    def _wait_to_recover(self, tenant: Tenant) -> None:
+        least, supply = _least(tenant), self._supply
+        # A lost machine fills the quota for a moment yet. Room that a wide job gave up then might never come back.
+        most = supply.quota_slots if tenant.demand.width > 1 and not supply.obstacle else supply.cores + supply.coming
+        is_hopeless = supply.is_full and least * tenant.has > most
+        self.stranded += self._wait(tenant, least, keep=0 if is_hopeless else least, size=least)
 
     def _start_urgent(self, new: list[Tenant]) -> list[Tenant] | None:
         """Starts, or keeps cores for, the jobs that machines on their way would not start in time.
@@ -155,7 +168,9 @@ class Placement:
         for tenant in new:
             due_at, cores = tenant.demand.submitted_at + START_LEAD_S, tenant.demand.cores
             in_time = max(0, slots_by_then[bisect.bisect_right(launches, (due_at, math.inf))] - counted_on)
-            if supply.now < due_at or in_time >= cores:
+            if (
+                supply.now < due_at and supply.ledger.held - supply.ledger.unanswered < supply.quota
+            ) or in_time >= cores:
                 later.append(tenant)
                 counted_on += cores
             elif not self._start(tenant):
@@ -303,7 +318,7 @@ class Placement:
         free, cores = max(occupancy.free(demand.arithmetic), 0.0), workers * tenant.wants
         self.waits.append(self._supply.explain(tenant, size, cores, self.queued, free, what))
         self.queued += self._cores_for(tenant, workers)
-        if keep <= 0:
+        if keep <= 0 or self._supply.is_too_small_for(workers, demand.width):
             return 0.0
         placeholder = tenant.placeholder()
         left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))

@@ -1,6 +1,7 @@
 """Part of placement: joins free fractions of cores into room for a waiting job, where no machine can be added for it.
 
 Workers of jobs that share are moved, whatever their slack and however that crowds them. No size or claim changes.
+Workers with whole cores are moved for wider ones, unless their policy moves nothing.
 """
 
 from collections.abc import Container, Sequence
@@ -20,8 +21,11 @@ class GapJoiner:
         """No running job is moved to a `closed` machine, though one that recovers may be offered it."""
         self._occupancy, self._waiting, self._closed = occupancy, waiting, closed
         ready = (t for t in tenants if t.demand.stage is Stage.RUNNING and not t.demand.busy)
-        sharers = (t for t in ready if not t.whole and t.demand is not waiting.demand)
-        self._movable = sorted(sharers, key=lambda tenant: -tenant.wants)
+        others = (t for t in ready if t.demand is not waiting.demand)
+        movable = (
+            t for t in others if not t.whole or (t.demand.width < waiting.demand.width and not t.demand.anchored)
+        )
+        self._movable = sorted(movable, key=lambda tenant: -tenant.wants)
         self._moves: list[tuple[Tenant, str, str]] = []
 
     def make_room(self, count: int) -> bool:

@@ -131,6 +131,19 @@ class Demand(Struct):
         pinned = min(self.cores, max(self.last_granted, self.granted_pin * self.width)) if self.exact else 0
         return max(self.fixed_cores, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
 
+    @property
+    def kept_cores(self) -> float:
+        """Its reserved cores, and any that it has been lent, which are never taken back."""
+        return max(self.reserved, self.last_granted)
+
+    @property
+    def gives_way(self) -> bool:
+        """Whether its workers can be counted on to move, where a wider one needs their slots."""
+        return self.width == 1 and (bool(self.claim) or not (self.anchored or self.immovable))
+
+    def slots_on(self, machine: str) -> int:
+        return self.held.get(machine, 0) * self.width
+
     def leaves(self, machine: str) -> bool:
         """Whether it moves off a machine that is closed, though not draining."""
         return not self.immovable and (not self.anchored or machine == self.barred)

@@ -5,11 +5,13 @@ So a need is never counted both as placed and as waiting, and one that is withdr
 """
 
 import math
+from collections import Counter
 from collections.abc import Sequence, Set
 
 from ebbtide.scheduler.admit_arithmetic import Match
+from ebbtide.scheduler.fit import pack
 from ebbtide.scheduler.occupancy import Occupancy
-from ebbtide.scheduler.plan import ROUNDING, Plan
+from ebbtide.scheduler.plan import ROUNDING, Plan, Stage
 from ebbtide.scheduler.supply import Supply, slots_of
 
 # Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
@@ -41,20 +43,38 @@ class Need:
         self._supply, self.match, self._gathering = supply, match, gathering
         self._swap_room = SWAP_ROOM * swaps_wait
         allowed = [
-            min(cores, sum(count for m, count in d.held.items() if m in supply.up)) if d.awaits_store else cores
+            min(cores, sum(d.slots_on(m) for m in d.held if m in supply.up)) if d.awaits_store else cores
             for d, cores in zip(match.jobs, allowed, strict=True)
         ]
         self.shared = sum(cores for d, cores in zip(match.jobs, allowed, strict=True) if d.sharing)
         immovable = (d for d in match.jobs if d.immovable and not d.awaits_store)
-        staying = sum(d.held.get(machine, 0) for d in immovable for machine in supply.drained)
+        staying = sum(d.slots_on(machine) for d in immovable for machine in supply.drained)
         replaced = [machine for machine, replace in supply.slow.items() if replace]
-        staying += sum(d.held.get(m, 0) for m in replaced for d in match.jobs if not d.leaves(m))
+        staying += sum(d.slots_on(m) for m in replaced for d in match.jobs if not d.leaves(m))
         self.wanted = sum(allowed) + stuck - max(match.unobtainable, staying)
         self.spare = min(supply.ledger.settings.min_spare_slots, max(supply.quota_slots - self.wanted, 0))
         # A slow machine that is not yet to be replaced counts only for the work that is on it.
         avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
         self.cores = supply.cores - sum(max(idle, 0) for idle in avoided)
         self.unused = slots_of(supply.up[m] for m in supply.up.keys() - occupancy.occupied - supply.slow.keys())
+        self.wide: Counter[int] = Counter()  # the workers of several slots that have no place, by their width
+        for d, cores in zip(match.jobs, allowed, strict=True):
+            if d.width > 1 and not d.immovable and not match.mixed:
+                placed = sum(count for m, count in d.members.items() if m in supply.up and d.stage is Stage.RUNNING)
+                self.wide[d.width] += max(int(cores // d.width) - placed, 0)
+        self.for_wide = self._slots_for_wide(occupancy) if self.wide.total() else 0
+
+    def _slots_for_wide(self, occupancy: Occupancy) -> int:
+        """The slots of the further machines that wide workers need, whatever is free in fractions."""
+        supply, slots = self._supply, 0
+        rooms = supply.rooms(occupancy.planned)
+        for width in sorted(self.wide, reverse=True):
+            left, each = pack(rooms, width, self.wide[width]), max(supply.sizes.slots_of_next(1), width)
+            machines = math.ceil(left / (each // width))
+            rooms[each] += machines
+            pack(rooms, width, left)
+            slots += machines * each
+        return slots
 
     def missing(self) -> float:
         """The cores that are needed beyond those that are up or on their way. Negative if there is a surplus."""
@@ -138,10 +158,10 @@ class Provisioner:
         self._adding_for.intersection_update(waiting)
         overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
         self._adding_for.update(overdue)
-        plan.too_many_coming = supply.coming > 0 and missing <= -slots
+        plan.too_many_coming = supply.coming > 0 and missing <= -slots and not need.wide.total()
         # A start, a recovery or a preemption cannot wait to see whether scattered cores can be brought together.
-        urgent = 0.0 if need.match.mixed else stranded - supply.coming - ROUNDING
-        if urgent > 0:
+        urgent = 0.0 if need.match.mixed else max(stranded - supply.coming, need.for_wide) - ROUNDING
+        if urgent > 0 or (need.wide.total() and supply.coming):
             self._adding_for.add(None)
         # If empty machines already have the room, more of them would not help.
         if is_short or urgent > 0 or (overdue and need.unused <= queued):

@@ -3,6 +3,7 @@
 import bisect
 import heapq
 import math
+from collections import Counter
 from itertools import accumulate
 
 from ebbtide.scheduler.ledger import COMING, Ledger
@@ -22,16 +23,20 @@ class Sizes:
         self.untaken = [slots for machine, slots in (settings.offers or {}).items() if machine not in ledger.machines]
         if settings.offers is not None:
             self._running_total = list(accumulate(self.untaken, initial=0))
-        staying = [machine.slots for state in (State.UP, *COMING) for machine in ledger.by_state[state].values()]
-        kept = sorted(staying, reverse=True)[: settings.quota]
-        self._quota, self._kept = settings.quota, kept
-        self.quota_slots = sum(kept) + self.slots_of_next(settings.quota - len(kept))
-        self.smallest = min(staying, default=self.slots_of_next(1) or self._each)
+        staying = [machine for state in (State.UP, *COMING) for machine in ledger.by_state[state].values()]
+        self.kept = {m.id: m.slots for m in sorted(staying, key=lambda machine: -machine.slots)[: settings.quota]}
+        more = settings.quota - len(self.kept)
+        # The machines that the quota allows besides, and those with which it would be largest, both counted by size.
+        self.further = Counter({self._each: more} if settings.offers is None else self.untaken[:more])
+        self._largest = self.further + Counter(self.kept.values())
+        if settings.offers is not None:
+            self._largest = Counter(heapq.nlargest(settings.quota, [*self.kept.values(), *self.untaken]))
+        self.quota_slots = sum(self.kept.values()) + self.slots_of_next(more)
+        self.smallest = min((machine.slots for machine in staying), default=self.slots_of_next(1) or self._each)
 
     def most_workers(self, width: int) -> int:
         """How many workers of so many slots the whole quota holds, on the machines that suit them best."""
-        further = [self._each] * (self._quota - len(self._kept)) if self._running_total is None else self.untaken
-        return sum(slots // width for slots in heapq.nlargest(self._quota, [*self._kept, *further]))
+        return sum(slots // width * machines for slots, machines in self._largest.items())
 
     def slots_of_next(self, machines: int) -> int:
         if self._running_total is None:

@@ -4,7 +4,9 @@ import heapq
 import math
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping, Sequence
+from functools import cached_property
 
+from ebbtide.scheduler.fit import pack
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
@@ -100,6 +102,20 @@ class Supply:
         coming = [*self._asked_for, *(machine.slots for machine in self.booting)]
         return SmallHosts(jobs, sound, coming, self.ledger.settings.min_spare_slots)
 
+    def rooms(self, used: Mapping[str, float]) -> Counter[int]:
+        """The machines that are up or on their way, counted by the whole slots that they have beside those `used`."""
+        machines = (*self.up.values(), *self.booting, *self.in_queue)
+        asked_for = self._asked_for or [self.sizes.slots_of_next(1)] * self.ledger.unanswered
+        return Counter([*(int(m.slots - used.get(m.id, 0.0) + ROUNDING) for m in machines), *asked_for])
+
+    def is_too_small_for(self, workers: int, width: int) -> bool:
+        """Whether these wide workers would not fit though every machine were empty, and the cloud gives no more."""
+        return width > 1 and bool(self.obstacle) and pack(self._empty_rooms.copy(), width, workers) > 0
+
+    @cached_property
+    def _empty_rooms(self) -> Counter[int]:
+        return self.rooms({})
+
     def has_only_hosts_below(self, slots: int) -> bool:
         """Whether further hosts can be had, but none with so many slots."""
         return not self.is_full and 0 < max(self._offers, default=0) < slots
@@ -164,7 +180,7 @@ class Supply:
         elif not missing:
             cause = Cause.QUOTA
             reason = f"the quota of {quota} machines is in use, or reserved for jobs' fixed sizes; {share}"
-        elif lacking > 0 and obstacle:
+        elif obstacle and (lacking > 0 or (demand.width > 1 and not self.coming and not self.freeing)):
             cause, reason = obstacle[0], f"{obstacle[1]}; it needs {numbers}"
         elif lacking > self.sizes.slots_of_next(max(0, quota - held)) or (
             held >= quota and not self.coming and not self.freeing

@@ -1,5 +1,6 @@
 """Admission, preemption, buying and recovery go by the workers that fit on machines, and not by sums of slots."""
 
+import random
 import tracemalloc
 
 import pytest
@@ -8,8 +9,6 @@ from msgspec import structs
 from ebbtide.scheduler.plan import Cause, Stage, Turn
 from ebbtide.scheduler.sizes import Sizes
 from tests.scheduler.rig import Job, Pool
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="slots are summed, wherever they are")
 
 FILLER = Turn(place=9, priority=-10, is_preemptible=True, may_borrow=True, yields_to=-9)
 
@@ -43,11 +42,12 @@ class Preempting(Pool):
             job.extra["turn"] = structs.replace(job.extra["turn"], is_stopping=False)
 
 
-def test_a_wide_job_that_loses_a_machine_at_the_quota_restarts_beside_a_small_one_that_did_too():
+@pytest.mark.parametrize("anchored", [False, True])
+def test_a_wide_job_that_loses_a_machine_at_the_quota_restarts_beside_a_small_one_that_did_too(anchored):
     pool = Preempting(2)
     a, b = pool.machines()
     wide = pool.put("wide", {a: 1, b: 1}, width=3, least=2)
-    small = [pool.put(machine, {machine: 1}) for machine in (a, b)]
+    small = [pool.put(machine, {machine: 1}, anchored=anchored) for machine in (a, b)]
     pool.kill(a)
     pool.until(lambda: wide.size == 2 and all(job.size for job in small))
 
@@ -155,3 +155,30 @@ def test_the_work_of_fitting_a_job_does_not_grow_with_the_cap():
     most, (_, peak_bytes) = sizes.most_workers(3), tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert most == 2_000_000 and peak_bytes < 100_000
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_in_a_drawn_pool_an_urgent_job_starts_if_it_can_and_nobody_is_preempted_otherwise(seed):
+    draw = random.Random(seed)
+    pool = Preempting(draw.randint(1, 4))
+    rooms, movable = [], 0  # each machine's slots beside the workers that neither yield nor move
+    for machine in pool.machines():
+        free = room = pool.slots
+        while free and draw.random() < 0.85:
+            width, yields, anchored = min(draw.choice([1, 1, 2, 3]), free), draw.random() < 0.5, draw.random() < 0.5
+            workers, turn = draw.randint(1, free // width), FILLER if yields else Turn()
+            job = pool.put(f"{machine}-{free}", {machine: workers}, width=width, anchored=anchored, turn=turn)
+            job.limits = structs.replace(job.limits, workers=draw.randint(1, workers))  # the rest is lent
+            job.handoff_s, free = draw.randint(1, 12), free - workers * width
+            if not yields and (anchored or width > 1):
+                room -= workers * width
+            elif not yields:
+                movable += workers
+        rooms.append(room)
+    workers, width = draw.randint(1, 3), draw.randint(1, 4)
+    urgent = pool.submit("urgent", workers, width=width)
+    pool.run(120)
+    if workers <= sum(room // width for room in rooms) and workers * width <= sum(rooms) - movable:
+        assert urgent.size
+    assert urgent.size or not pool.preempted
+    assert len(set(pool.preempted)) == len(pool.preempted)
