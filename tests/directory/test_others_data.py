@@ -2,7 +2,10 @@
 
 import os
 import struct
+import subprocess
+import sys
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -208,3 +211,49 @@ def test_a_job_that_starts_from_another_knows_what_that_one_has_written_since_it
     job.store.blobs.delete(job.store.blobs.keys("jobs/job/"))
     job.restart(trees=origin.trees)
     assert job.workers[0].stale_files() == [str(home / "data"), str(home / "frames/1")]
+
+
+def test_a_colleagues_file_is_undone_though_its_time_cannot_be_set(tmp_path, home, monkeypatch):
+    def utime(path, *rest, plain=os.utime, **options):
+        if path == bytes(home / "data"):
+            raise PermissionError
+        plain(path, *rest, **options)
+
+    monkeypatch.setattr(os, "utime", utime)
+    job = Job(tmp_path)
+    job.save()
+    for _ in range(2):
+        job.ranks[0].append(home / "data", b" saved")
+        job.save()
+        job.ranks[0].append(home / "data", b" later")
+        job.restart(back=2)
+        assert job.ranks[1].read(home / "data") == b"monday"
+
+
+def test_an_ordinary_user_can_undo_read_only_output(tmp_path):
+    script = f"""if 1:
+        from pathlib import Path
+        from tests.directory.rig import Job
+        job = Job(top := Path({str(tmp_path)!r}))
+        job.ranks[0].mkdir(top / "snap")
+        job.ranks[0].write(top / "snap/old", b"old")
+        job.save()
+        for name in "snap/old", "snap/new":
+            job.ranks[0].append(top / name, b"new")
+            job.ranks[0].chmod(top / name, 0o444)
+        job.ranks[0].chmod(top / "snap", 0o555)
+        job.restart()"""
+    as_a_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+    subprocess.run([*as_a_user, sys.executable, "-c", script], check=True, cwd=Path(__file__).parents[2])
+    assert {path.name: path.read_bytes() for path in (tmp_path / "snap").iterdir()} == {"old": b"old"}
+
+
+def test_a_stale_file_that_one_worker_has_written_anew_is_fresh_for_all_after_a_restore(tmp_path, home):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.ranks[0].append(home / "data", b" twice")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    job.ranks[0].write(home / "data", b"anew")
+    job.save()
+    job.restart()
+    assert job.ranks[1].read(home / "data") == b"anew"

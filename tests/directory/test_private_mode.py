@@ -142,6 +142,19 @@ def test_a_rank_needs_each_link_that_it_passes(tmp_path):
     assert job.clash() == "rank 1 needs 'latest', which rank 0 wrote"
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_programs_look_is_a_need_only_once_another_rank_has_made_the_name(tmp_path, is_restored):
+    job = Job(tmp_path, "private", has_steps=False)
+    assert not job.ranks[1].exists("frames")
+    job.ranks[0].write("frames", b"")
+    if is_restored:
+        job.save()
+        job.restart()
+    assert job.clash() is None
+    job.ranks[1].exists("frames")
+    assert job.clash() == "rank 1 needs 'frames', which rank 0 wrote"
+
+
 def test_a_restore_does_not_order_a_programs_uses(tmp_path):
     job = Job(tmp_path, "private", shipped={"field": b"0"}, has_steps=False)
     job.ranks[1].read("field")

@@ -49,15 +49,23 @@ def build_tree(tree: Path, shipped: Shipped, entries: Sequence[Entry], fill: Fil
             os.link(first_links[entry.inode], path, follow_symlinks=False)
         elif stat.S_ISLNK(entry.mode):
             os.symlink(entry.target, path)
+            _set_time(path, entry.modified_ns)
         elif not stat.S_ISREG(entry.mode):
             os.mknod(path, entry.mode)
+            _set_time(path, entry.modified_ns)
         else:
             fill(entry, path)
         if entry:
             built.append(structs.replace(entry, inode=path.lstat().st_ino))
     for path in sorted(folders - {tree.parent}, reverse=True):  # last, since a folder may be read-only
+        _set_time(path, listed[path].modified_ns if path in listed else shipped.paths[sources[path]].stat().st_mtime_ns)
         path.chmod(stat.S_IMODE(listed[path].mode if path in listed else shipped.mode_of(sources[path])))
     return built
+
+
+def _set_time(path: Path, modified_ns: int) -> None:
+    if modified_ns:  # earlier releases kept only the times of regular files
+        os.utime(path, ns=(modified_ns, modified_ns), follow_symlinks=False)
 
 
 def write_file(entry: Entry, path: Path, pieces: Iterable[Buffer]) -> None:

@@ -84,6 +84,7 @@ class Elsewhere:
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
         self._made: set[bytes] = set()  # all that is in these files has come from the job
         self._notes: dict[bytes, Note] = {}  # of this interval
+        self._timed: set[bytes] = set()  # in this interval
         self._mapped: set[bytes] = set()  # in this interval
         self._unflushed: set[bytes] = set()
         self._unsynced: set[bytes] = set()  # changed in earlier intervals
@@ -161,8 +162,11 @@ class Elsewhere:
                 self._return(removed, places.get((entry.inode, entry.size), entry))
 
         def is_excused(state: Entry) -> bool:
+            record, found = Record(self._interval, state.path), state_of(state.path)
+            if digest(state) in record.equivalents(found) - {digest(found)}:
+                return True
             with suppress(FileNotFoundError):  # other workers' ranks may have started already
-                if digest(Record(self._interval, state.path).was()) == digest(state):
+                if digest(state) in record.equivalents(record.was()):
                     return True
             return state.path not in known and state.path not in self.stale and self._cede(state)
 
@@ -262,6 +266,10 @@ class Elsewhere:
         """The name is about to be made, removed or replaced, or to get other attributes."""
         with fenced_if_missing():
             record, note, old_size = self._open_record(rank, path)
+            for name in {path, os.path.dirname(path)} - self._timed:
+                self._timed.add(name)
+                if stat.S_IFMT(state_of(name).mode) in (stat.S_IFDIR, stat.S_IFLNK):
+                    Record(self._interval, name).keep_time(name in self._listed)
             if call.makes:
                 self._made.add(path)
             elif record.was().mode:
@@ -400,7 +408,7 @@ class Elsewhere:
             with fenced_if_missing():
                 folder.mkdir(exist_ok=True)
             self._unsynced.update(self._notes)
-            self._interval, self._notes, self._mapped = folder, {}, set()
+            self._interval, self._notes, self._mapped, self._timed = folder, {}, set(), set()
 
     def states(self) -> list[Entry]:
         """As they were when the present interval began. Other workers' ranks may have run on since then."""

@@ -3,15 +3,20 @@
 Programs use that to choose one rank for a task, and the call does not show whether they do. So the worker asks the
 coordinator. It also asks before a rank looks for a name that it lacks, or writes into such a folder. Safety does not
 rest on the answers, since they are checked with the rest of the ranks' notes.
+
+A program's ranks also *announce* every name before they make it, so that a look which comes earlier is known to need
+nothing. Names are announced by a short hash, which bounds the table: a collision only makes a look count as a need.
 """
 
 from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 from typing import NamedTuple
 
+import xxhash
+
 from ebbtide.directory.errors import DirectoryError
 from ebbtide.directory.noting import CONSTRUCTING
-from ebbtide.directory.sharing import decode_uses
+from ebbtide.directory.sharing import Use, decode_uses
 from ebbtide.job.spec import MAX_RANKS
 
 NOBODY = -1
@@ -35,6 +40,18 @@ class FirstMakers:
     def __init__(self) -> None:
         self.ask: Callable[[int, bytes], object] = lambda rank, name: self.answer(name, rank)
         self._awaited: dict[bytes, Future[int]] = {}
+        self._announced: set[bytes] = set()
+        self._repeated: set[bytes] = set()  # a late answer to these questions could pass for that to a later one
+
+    def announce(self, name: bytes, rank: int) -> None:
+        """Blocks."""
+        if (key := _announcement(name)) not in self._announced:
+            self.of(key, Maker(rank, CONSTRUCTING))
+            self._announced.add(key)
+
+    def is_unannounced(self, name: bytes) -> bool:
+        """Blocks."""
+        return (key := _announcement(name)) not in self._repeated and key not in self._announced and not self.of(key)
 
     def of(self, name: bytes, maker: Maker | None = None) -> Maker | None:
         """Blocks. The first rank to make the folder, which `maker` is about to do."""
@@ -44,6 +61,7 @@ class FirstMakers:
             try:
                 number = answer.result(_ASK_EVERY_S)
             except TimeoutError:
+                self._repeated.add(name)
                 continue
             if maker and number == NOBODY:  # the second answer to a lookup that was asked twice
                 continue
@@ -61,4 +79,10 @@ def first_makers_in(encoded: Iterable[bytes]) -> dict[bytes, int]:
     makers = {name: uses.rank for uses in ranks for name in uses.of("made")}
     # A symbolic link's name is followed by its contents.
     firsts = {name + uses.set_up.get(name, b""): uses.rank for uses in ranks for name in uses.of("made first")}
-    return makers | firsts
+    changes: tuple[Use, ...] = "wrote", "made", "removed", "discarded"
+    announced = {_announcement(name): uses.rank for uses in ranks for use in changes for name in uses.of(use)}
+    return makers | firsts | announced
+
+
+def _announcement(name: bytes) -> bytes:
+    return b"\0" + xxhash.xxh3_64_digest(name)[:2]

@@ -218,9 +218,10 @@ class JobDirectory:
     def blames_machine(self, error: DiskFull) -> bool:
         """Whether others have filled this machine's own disk, so that the job would do better on another."""
         scratch = self._site.scratch.resolve()
-        is_own = (
-            is_within(os.path.realpath(error.path), str(scratch)) if os.path.isabs(error.path) else not self._common
-        )
+        # With no shared folder, the journal of files elsewhere lies beside the machine's copy of the code.
+        folders = str(scratch), f"{self._site.code.resolve()}.{ELSEWHERE_FOLDER}"
+        is_own = any(is_within(os.path.realpath(error.path), folder) for folder in folders)
+        is_own = is_own if os.path.isabs(error.path) else not self._common
         return is_own and is_filled_by_others(scratch)
 
     def stale_files(self) -> list[str]:
@@ -388,6 +389,7 @@ class JobDirectory:
                 room,
                 self.first_makers,
                 self._lock,
+                self._site.has_steps,
             )
             self._ranks[rank] = files
         return files

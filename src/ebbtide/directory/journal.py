@@ -128,6 +128,7 @@ class Journal:
     def _enter(self, interval: int) -> None:
         self.interval, self._records = interval, f"{self.folder}/{interval}"
         self._old_sizes: dict[int, int] = {}  # by inode
+        self._kept_folders: set[str] = set()
         self._kept_pieces: set[tuple[int, int]] = set()
         self._unflushed: set[str] = set()
 
@@ -161,6 +162,16 @@ class Journal:
         self._publish(record, msgspec.msgpack.encode(was))
         return link
 
+    def keep_time_above(self, path: str) -> None:
+        """A change of the name gives its folder a new time, by which a script may choose the newest folder."""
+        if (
+            (folder := os.path.dirname(path)) != self.tree
+            and folder not in self._kept_folders
+            and os.path.isdir(folder)
+        ):
+            self.keep_name(folder)
+            self._kept_folders.add(folder)
+
     def settle_name(self, path: str) -> None:
         """The call has run. If the name goes with no further call, something other than the job has removed it."""
         record, is_noted = Path(self._records, _name_record(self.relative(path), "there")), None
@@ -183,9 +194,16 @@ class Journal:
 
     def keep_bytes(self, path: str, handle: str, start: int = 0, end: int = END) -> None:
         """A range of a file is about to change; or only its attributes, if the range is empty."""
-        if _may_have_other_hosts(status := os.stat(handle)):
-            self._unflushed.add(path)
-        self._copy(path, handle, status.st_ino, start, end)
+        try:
+            descriptor = os.open(handle, os.O_PATH)
+        except (FileNotFoundError, NotADirectoryError):  # another rank has just removed the name, and kept the file
+            return
+        try:
+            if _may_have_other_hosts(status := os.fstat(descriptor)):
+                self._unflushed.add(path)
+            self._copy(path, f"/proc/self/fd/{descriptor}", status.st_ino, start, end)
+        finally:
+            os.close(descriptor)
 
     def drop_contents(self) -> None:
         """Nobody will read the past again, so its room is freed."""
@@ -352,4 +370,4 @@ def _described(path: bytes, descriptor: int) -> Entry:
     if stat.S_ISREG(status.st_mode):
         return Entry(path, status.st_mode, status.st_size, status.st_mtime_ns, inode=status.st_ino)
     target = os.readlink(b"", dir_fd=descriptor) if stat.S_ISLNK(status.st_mode) else b""
-    return Entry(path, status.st_mode, target=target, inode=status.st_ino)
+    return Entry(path, status.st_mode, 0, status.st_mtime_ns, target, inode=status.st_ino)

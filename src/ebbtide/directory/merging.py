@@ -52,6 +52,8 @@ def merged(reader: ChunkReader, trees: Sequence[SavedTree], start: str) -> tuple
     apart = {rank: Parts([], Uses(rank, start)) for rank in parts}
     for path, versions in versions_by_path({rank: one.entries for rank, one in parts.items()}).items():
         rank, entry = versions[0]
+        if stat.S_ISDIR(entry.mode):
+            entry = structs.replace(entry, modified_ns=max(version.modified_ns for _, version in versions))
         common.append(structs.replace(entry, inode=inodes.setdefault((rank, entry.inode), len(inodes) + 1)))
         files = [(rank, entry) for rank, entry in versions if stat.S_ISREG(entry.mode)]
         for rank, _ in files if files[1:] else ():

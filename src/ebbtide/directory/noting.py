@@ -13,7 +13,7 @@ from ebbtide.directory.journal import TOP, names_below, pieces_between, read_pie
 from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
 from ebbtide.directory.sharing import Scratch, Use, Uses
-from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MODULE_MARK, NAMESPACE_MARK, PATTERN_MARK
+from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MARKS, MODULE_MARK, NAMESPACE_MARK, PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
@@ -47,6 +47,8 @@ class Noter:
         self._received_unasked: int | None = None  # before the job's own code began in this iteration
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
+        self._first_looks = Counter[str]()
+        self.is_first_to_look = False  # no rank has made the name that the next event looks for
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
         # A restored rank may hold any lock that it has ever taken.
@@ -113,9 +115,16 @@ class Noter:
         self.note("wrote", path)
         self.uses.set_up[self._relative(path)] = contents
 
+    def may_look_first(self, path: str) -> bool:
+        """Whether to ask if any rank has made this missing name. A rank that looks again and again is waiting."""
+        if os.path.basename(path).startswith(MARKS) or not os.path.isdir(os.path.dirname(path)):
+            return False
+        self._first_looks[path] += 1
+        return self._first_looks[path] <= _MOST_QUESTIONS and self._relative(path) not in self.uses.of("removed")
+
     def has_looked_for(self, path: str) -> bool:
         """In this iteration."""
-        span = self.uses.of("read").get(self._relative(path))
+        span = self.uses.of("read").get(name := self._relative(path)) or self.uses.of("looked first").get(name)
         return bool(span and span[1] >= self.iteration)
 
     def should_ask_about(self, path: str, received: int) -> bool:
@@ -156,6 +165,10 @@ class Noter:
                     os.path.dirname(path), name.removeprefix(MODULE_MARK).removeprefix(NAMESPACE_MARK)
                 )
                 self.note("sought" if name.startswith(MODULE_MARK) else "sought anywhere", module)
+            case Read(path) if self.is_first_to_look:
+                self.is_first_to_look = False
+                self._enter_parents(path)
+                self.note("looked first", path)
             case Read(path, passed=True):
                 self._enter_parents(path)
                 self._recent_of(path).needs_other = True
@@ -183,7 +196,7 @@ class Noter:
                     self._recent_of(path).needs_other = True
                 elif self._only_reads and path in self._recent and self._recent[path].is_updating:
                     self._note_read_back(path)
-                if start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
+                if not self._only_reads and start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
                     self.note("read", path)  # the hole is probably for other ranks' parts
                 self.note("wrote", path)
             case SetAttributes(path) if not os.path.isdir(path):

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from msgspec import structs
@@ -26,6 +27,7 @@ from ebbtide.rank.intentions import MARKS
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
+    AtHome,
     Create,
     FileEvent,
     List,
@@ -61,7 +63,9 @@ class RankFiles:
     room: Room
     first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
+    has_steps: bool
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
+    _room_at_home: Room | None = None
 
     @property
     def job_folder(self) -> str:
@@ -95,15 +99,24 @@ class RankFiles:
         with self.lock:
             self.outside.node.before(event)
 
+    def _before_at_home(self, event: AtHome) -> After | None:
+        self._room_at_home = self._room_at_home or Room(Path(event.path))
+        with naming_trouble(event.path):
+            return partial(check_result, event.path) if self._room_at_home.is_tight(event.size_bytes) else None
+
     def holds(self, paths: list[str]) -> None:
         self.elsewhere.hold(self.rank, (os.fsencode(path) for path in paths if not is_within(path, self.job_folder)))
 
     def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
+        if isinstance(event, AtHome):
+            return self._before_at_home(event)
         path = event.new if isinstance(event, Rename) else event.path
         if not is_within(path, self.job_folder):
             return self._before_elsewhere(path, event)
         if self.noter and self.is_private:
             self._settle_names(event, self.noter)
+            if not self.has_steps and not is_within(path, f"{self.job_folder}/{TEMPORARY}"):
+                self._order_with_makers(event, self.noter)
             if self.journal.keeps_contents and isinstance(event, Write | Remove | Rename):
                 self._wait_for_room(path, event.start if isinstance(event, Write) else 0)
         with self.lock, naming_trouble(path):
@@ -172,6 +185,17 @@ class RankFiles:
                 if os.path.isdir(os.path.dirname(path)):
                     self._settle_link(path, target, noter)
 
+    def _order_with_makers(self, event: FileEvent, noter: Noter) -> None:
+        """No iterations show that a program's look has come before a name was made, so the coordinator does. Blocks."""
+        match event:
+            case Create(path):
+                self.first_makers.announce(self.journal.relative(path), self.rank)
+            case Rename(old, new):
+                for path in _renamed_names(old, new):
+                    self.first_makers.announce(self.journal.relative(path), self.rank)
+            case Read(path, watched=False) if not os.path.lexists(path) and noter.may_look_first(path):
+                noter.is_first_to_look = self.first_makers.is_unannounced(self.journal.relative(path))
+
     def _is_first(self, name: bytes, noter: Noter) -> bool:
         first = self.first_makers.of(name, Maker(self.rank, noter.iteration))
         return bool(first and first.rank == self.rank)
@@ -212,7 +236,7 @@ class RankFiles:
                 if link_to and is_within(link_to, self.job_folder):  # so that a shipped file gets an entry too
                     return self._keep_name(link_to) + self._keep_name(path)
                 return self._keep_name(path)
-            case Remove(path) if os.path.lexists(path):
+            case Remove(path) if os.path.lexists(path) or not self.is_private:  # another rank may make it meanwhile
                 return self._keep_name(path)
             case Rename(old, new):
                 return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
@@ -228,6 +252,7 @@ class RankFiles:
         return []
 
     def _keep_name(self, path: str) -> list[After]:
+        self.journal.keep_time_above(path)
         link = self.journal.keep_name(path)
         afters: list[After] = [lambda _: self.journal.settle_name(path)]
         if link and not self.shipped.is_borrowed(path):

@@ -13,6 +13,10 @@
     linked          it has several names
     settled         it could not be undone, and a later attempt has changed the file since
 
+Beside them, `<digest of a path>.time` has the time of a link that has gone, or of a folder in which a name has changed.
+Only a file's owner can set its time back, so an undo may leave another state than the old one. Beside the attempts,
+`same.<digest of that state>` then has the old one's digest.
+
 A file is undone only on proof that this destroys nothing but the job's own bytes.
 """
 
@@ -25,6 +29,7 @@ from typing import BinaryIO, Literal
 
 import msgspec
 import xxhash
+from msgspec import Struct
 
 from ebbtide.directory.evidence import (
     PAGE_BYTES,
@@ -47,6 +52,12 @@ from ebbtide.store.trees import PIECE_BYTES, Entry
 
 Mark = Literal["renamed", "mapped", "foreign", "linked", "settled"]
 _UNDO = "undo"  # in place of a worker: whoever undoes the record, so that the next attempt can finish that
+
+
+class KeptTime(Struct, frozen=True, array_like=True):
+    path: bytes
+    modified_ns: int
+    is_the_jobs: bool  # a folder that the job has neither made nor removed keeps its new time, which others may rely on
 
 
 class Record:
@@ -92,6 +103,11 @@ class Record:
                     return self.mark("foreign")
                 publish(piece, data, durably=True)
 
+    def keep_time(self, is_the_jobs: bool) -> None:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            kept = KeptTime(self.path, os.lstat(self.path).st_mtime_ns, is_the_jobs)
+            publish(self.folder.with_suffix(".time"), msgspec.msgpack.encode(kept))
+
     def keep_access(self) -> None:
         if not (self.folder / "access").exists():
             with suppress(FileNotFoundError, NotADirectoryError):
@@ -111,6 +127,18 @@ class Record:
         )
         return (is_theirs and (bool(calls) or self.has("mapped"))) or state != state_of(self.path)
 
+    def equivalents(self, state: Entry) -> set[bytes]:
+        """The digests of this state, and of those that it stands for."""
+        found, one = set(), digest(state)
+        with suppress(FileNotFoundError):
+            while one not in found:
+                found.add(one)
+                one = self._same(one).read_bytes()
+        return found
+
+    def _same(self, state: bytes) -> Path:
+        return self.folder.parents[3] / f"same.{state.hex()}"
+
     def is_as_it_was(self) -> bool:
         if digest(state_of(self.path)) != digest(was := self.was()):
             return False
@@ -124,7 +152,7 @@ class Record:
         if self.has("foreign"):
             return False
         calls = [call for note in notes.values() for call in note.calls]
-        is_noted = digest(state) in (digest(was), *(note.left for note in notes.values()))
+        is_noted = not self.equivalents(state).isdisjoint([digest(was), *(note.left for note in notes.values())])
         is_noted |= any(call.may_leave(state) for call in calls)
         seen = [note.state for note in notes.values() if note.state and _identity(note.state) == _identity(state)]
         has_its_mode = any(one.mode == state.mode or any(call.sets_attributes for call in calls) for one in seen)
@@ -252,7 +280,11 @@ class Record:
                     file.seek(offset)
                     file.write(old)
         if state_of(self.path).modified_ns != was.modified_ns:
-            os.utime(self.path, ns=(was.modified_ns, was.modified_ns))
+            try:
+                os.utime(self.path, ns=(was.modified_ns, was.modified_ns))
+            except PermissionError:
+                if digest(was) not in (chain := self.equivalents(state_of(self.path))):
+                    publish(next(same for same in map(self._same, chain) if not same.exists()), digest(was))
 
     def offer(self, job: str) -> bytes | None:
         """Puts the old file beside the present one, if the record has all of it. Returns the copy's path."""

@@ -35,6 +35,7 @@ Use = Literal[
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
+    "looked first",  # found nothing of that name, at a time when no rank had made it
     "entered",  # depended on there being a folder
     "listed",
     "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path

@@ -9,12 +9,13 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 from msgspec import structs
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.evidence import Call, is_below_a_link, state_of
 from ebbtide.directory.journal import decode_entry, names_below
-from ebbtide.directory.records import Record
+from ebbtide.directory.records import KeptTime, Record
 from ebbtide.store.trees import Entry
 
 
@@ -46,6 +47,7 @@ class Undoing:
             self.refused[record.path] = record
             if record.is_as_it_was() and not record.has("linked") and record.path not in self.unsafe:
                 del self.refused[record.path]
+        _put_times_back(interval, set(paths))
 
     def has_records_of(self, path: bytes) -> bool:
         return path in self._spent or path in self._left
@@ -82,6 +84,16 @@ class Undoing:
                     return True
                 time.sleep(0.02)
         return False
+
+
+def _put_times_back(interval: Path, changed: set[bytes]) -> None:
+    for record in interval.glob("*.time"):
+        with suppress(OSError, msgspec.DecodeError):
+            kept = msgspec.msgpack.decode(record.read_bytes(), type=KeptTime)
+            record.unlink()
+            has_no_contents = stat.S_IFMT(state_of(kept.path).mode) in (stat.S_IFDIR, stat.S_IFLNK)
+            if has_no_contents and (kept.is_the_jobs or kept.path in changed):
+                os.utime(kept.path, ns=(kept.modified_ns, kept.modified_ns), follow_symlinks=False)
 
 
 def _rename_back(records: dict[bytes, Record]) -> None:

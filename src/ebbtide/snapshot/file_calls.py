@@ -11,6 +11,7 @@ from functools import partial
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_events import (
     END,
+    AtHome,
     Create,
     FileEvent,
     List,
@@ -41,6 +42,7 @@ getdents getdents64 flock fcntl statx"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
 _SOURCES = {"copy_file_range": 0, "sendfile": 1}  # which argument is read from; the next points to its offset
+_MAKING = "mkdir", "mknod", "symlink", "link", "rename"  # how the calls that make a name begin
 _PART_BYTES = 1 << 20
 
 CHANGES: dict[str, When] = {
@@ -66,6 +68,10 @@ def events(
             yield event
     elif any(tree.view.is_watched(path.host) for path in paths):
         yield from _on_paths(tree, task, name, arguments, paths[0].host, paths[-1].host)
+    elif tree.view.at_home(paths[-1].host) and (
+        name.startswith(_MAKING) or (open_flags(name, arguments) or 0) & _WRITING
+    ):
+        yield AtHome(tree.view.home)
 
 
 def tell_maps(tree: Tree) -> None:
@@ -179,6 +185,8 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     descriptor = as_int(arguments[_DESCRIPTORS[name]])
     handle = f"/proc/{task.tid}/fd/{descriptor}"
     path = tree.view.from_kernel(os.readlink(handle))
+    if tree.view.at_home(path) and ("write" in name or name in (*_SOURCES, "splice", "fallocate")):
+        return AtHome(tree.view.home, arguments[2] if name in ("write", "pwrite64") else 0)
     if not tree.view.is_watched(path):
         return None
     status = os.stat(handle)

@@ -1,7 +1,8 @@
 """What a rank is about to do to a file, for whoever keeps the job's directory.
 
 Each path is this host's own absolute name for the file, with symbolic links resolved as far as the call resolves them.
-Only `OnNode` tells of the rank's home, which travels in its image. Nothing does of /proc, /sys, devices or sockets.
+Only `OnNode` and `AtHome` tell of the rank's home, which travels in its image.
+Nothing tells of /proc, /sys, devices or sockets.
 An event comes before its call runs, and the call may then fail.
 """
 
@@ -95,7 +96,14 @@ class Lock(Struct, frozen=True):
     exclusive: bool
 
 
-FileEvent = Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock
+class AtHome(Struct, frozen=True):
+    """A call is about to take room in the rank's home, which holds a Python job's TMPDIR, /dev/shm and the caches."""
+
+    path: str  # of the home
+    size_bytes: int = 0
+
+
+FileEvent = AtHome | Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock
 # "makes" fails if the name is taken. "updates" and "appends" make a missing file, and only the first can read it.
 NodeAct = Literal["writes anew", "makes", "updates", "appends", "looks", "lists", "removes"]
 
