@@ -9,14 +9,24 @@ comparison covers a lost host, a local disk and an edit during a suspension, wit
 
 **Telling the job's changes from the user's.** A lock held across each call could deadlock two tracers, and times alone are a guess. Instead each worker
 notes the file's state after each call. A state that no note explains marks the file as foreign. That costs a second stop, and 54-92 µs a write
-against 8-13 inside the directory. One assumption is left: if a rank was killed within a call, a change in the following second is taken for that call's.
-If its worker is only paused, the call may yet run, so the file is left alone.
+against 8-13 inside the directory.
+
+**Proof.** A change in the second after a kill, or during a map, used to be taken for the job's, which [erased others' bytes](bugs/rollback-erases-others-bytes.md).
+Accepting only the noted state failed a job that did nothing but append, in one kill of four. So before each call the worker also notes what it will leave:
+
+- For a write, the checksum of each page. Every page that an undo would replace must be an old one or one of those.
+- For an append, whose offset another rank may shift, the checksums of its bytes. They must explain the file's tail, and all appends must add up to its growth.
+- For a map, nothing, since a dirty page does not show who has stored into it. A mapped file that has changed is left alone.
+
+Ranks that write into one page at once cannot foresee it, so with several writers a page also counts as a worker has seen it after its call. A file that has come by a rename has no checksums.
+In those cases a stranger's write is missed if it falls wholly within a call. If a worker is only paused, its rank's call may yet run, so the file is left alone and may not be written anew.
 
 **A wrong first version** undid each path by itself. If the job had renamed `a` to `b`, and the user then made a new `a`, it would have removed `b` and
 been unable to restore `a`. An interval's renames are now undone together or not at all.
 
-**With no shared folder** the journal dies with its machine, though the file may be on NFS. So a worker names each path in the store before it first
-changes it. An outage of the store just then costs a rollback.
+**The journal may be lost,** with its machine or to a cleaner, and it reaches back only two checkpoints. So on every cluster a worker names each path in the store before it first
+changes it, and stores a user's file before it is removed. The rank waits out an outage. Undoing at a stop was rejected, since `down --now` and a lost machine leave nobody to do it.
+A hidden name beside the removed file would show in the job's listings, and fail its `rmdir`.
 
 **Appending to a stale file** used to go on with a warning, and two jobs of the corpus completed with doubled lines. To cut the file back would lose whatever somebody else had added, which is unknown once the
 journal is lost. To stop at the first append would strand a day's work over a log, with nothing that a user could mend before resuming. So the rank notes the append, the job runs to its end and stores everything, and it then

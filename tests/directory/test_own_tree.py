@@ -33,8 +33,10 @@ def test_a_tree_from_which_a_cleaner_has_taken_one_file_goes_nowhere(tmp_path, w
         job.move(0) if way == "moving" else job.save()
 
 
-def test_nor_if_the_job_has_made_that_name_again(tmp_path):
-    job = Job(tmp_path, shipped={"log": b"old"})
+@pytest.mark.parametrize("shipped", [{"log": b"old"}, {}])
+def test_nor_if_the_job_has_made_that_name_again(tmp_path, shipped):
+    job = Job(tmp_path, shipped=shipped)
+    job.ranks[0].append("log", b"early")
     Path(job.ranks[0].cwd, "log").unlink()
     job.ranks[0].append("log", b"new")
     with pytest.raises(DirectoryError, match="log was removed"):

@@ -17,7 +17,11 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     node_names.py      notices that a rank needs another rank's file in /dev/shm or TMPDIR
     merging.py         makes one shared tree of the ranks' own, when a job leaves private mode
     elsewhere.py       files that a job writes outside its directory
-    notices.py         names those files in the store, where there is no shared file system
+    evidence.py        what proves that such a file's bytes are the job's
+    records.py         the undo journal of those files
+    undoing.py         applies that journal at a rollback
+    putting_back.py    makes such a file anew, with its owner and access list
+    notices.py         what the store knows of those files, and the lease under which they are changed
     shared_folder.py   the cluster's shared file system
     room.py            notices a full disk
     caches.py          keeps libraries' caches out of the directory

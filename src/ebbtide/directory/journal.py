@@ -4,6 +4,7 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
 
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     there.<digest of a path>   says that the job's last call on the name has left something there
+    gone.<digest of a path>    says that some call may have removed the name
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
     file.<inode>               the file's size, mode and time, which is all that an append needs
@@ -31,6 +32,7 @@ import msgspec
 import xxhash
 from msgspec import structs
 
+from ebbtide.base.cleaners import removed_by_a_cleaner
 from ebbtide.directory.errors import Fenced
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.view import is_direct
@@ -161,6 +163,15 @@ class Journal:
                 os.link(path, link := f"{self._records}/link.{was.inode}", follow_symlinks=False)
         self._publish(record, msgspec.msgpack.encode(was))
         return link
+
+    def check_name(self, path: str, may_go: bool) -> None:
+        """Raises if the job has made the name in this interval, and something else has removed it."""
+        there, gone = (Path(self._records, _name_record(self.relative(path), kind)) for kind in ("there", "gone"))
+        if there.exists() and not os.path.lexists(path) and not gone.exists():
+            raise removed_by_a_cleaner(Path(path))
+        if may_go:
+            with fenced_if_missing():
+                gone.touch()
 
     def keep_time_above(self, path: str) -> None:
         """A change of the name gives its folder a new time, by which a script may choose the newest folder."""

@@ -237,9 +237,9 @@ class RankFiles:
                     return self._keep_name(link_to) + self._keep_name(path)
                 return self._keep_name(path)
             case Remove(path) if os.path.lexists(path) or not self.is_private:  # another rank may make it meanwhile
-                return self._keep_name(path)
+                return self._keep_name(path, may_go=True)
             case Rename(old, new):
-                return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
+                return [after for name in _renamed_names(old, new) for after in self._keep_name(name, may_go=True)]
             case Write(path, handle, start, end) if start < end:
                 self.journal.keep_bytes(path, handle, start, end)
                 return []
@@ -251,7 +251,8 @@ class RankFiles:
             raise Fenced
         return []
 
-    def _keep_name(self, path: str) -> list[After]:
+    def _keep_name(self, path: str, may_go: bool = False) -> list[After]:
+        self.journal.check_name(path, may_go)
         self.journal.keep_time_above(path)
         link = self.journal.keep_name(path)
         afters: list[After] = [lambda _: self.journal.settle_name(path)]

@@ -1,0 +1,97 @@
+"""Known issues of a job's files, in its directory and elsewhere."""
+
+import os
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from ebbtide.base.folders import remove_tree
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from tests.directory.rig import Job
+from tests.directory.second_writer import FOREIGN, write
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@known("two ranks that write one page at once cannot foresee it, so the page counts as either has seen it")
+def test_a_write_by_somebody_else_during_a_call_survives_though_several_ranks_write_the_file(tmp_path):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 100)
+
+    (table := tmp_path / "table").write_bytes(b"." * 1000)
+    job = Job(tmp_path)
+    write(job.ranks[0], table, b"first", 0)
+    write(job.ranks[1], table, b"second", 10, meanwhile=intrude)
+    job.restart()
+    assert FOREIGN in table.read_bytes()
+
+
+@known("only the paused host's own journal shows that a call has been admitted")
+def test_a_call_that_a_paused_host_has_admitted_does_not_spoil_the_result_with_no_shared_folder(tmp_path):
+    job, result = Job(tmp_path, "private", has_shared=False), tmp_path / "result"
+    (zombie := job.ranks[0]).write(result, b"early")
+    zombie.late = []
+    with suppress(InterruptedError):
+        zombie.overwrite(result, b"stale")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart(zombies=True)
+    with suppress(CannotKeepFiles):
+        job.ranks[0].write(result, b"final")
+        zombie.late.pop()()
+        assert result.read_bytes() == b"final"
+
+
+@known("workers tell each other of a file that was written anew only at a move or a restore")
+def test_a_stale_file_that_one_worker_has_written_anew_can_be_read_on_another_at_once(tmp_path):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.ranks[0].append(tmp_path / "log", b"twice")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    job.ranks[0].write(tmp_path / "log", b"anew")
+    assert not job.owners[1].stale_files()
+
+
+@known("the journal has only the first and last state of a name in each interval")
+def test_a_cleaner_is_noticed_though_the_job_removes_and_remakes_the_name_between_two_saves(tmp_path):
+    job = Job(tmp_path)
+    job.ranks[0].write("log", b"")
+    job.ranks[0].remove("log")
+    job.ranks[0].append("log", b"first")
+    Path(job.ranks[0].cwd, "log").unlink()
+    with suppress(DirectoryError):
+        job.ranks[0].append("log", b"second")
+        job.save()
+        assert job.fetch() == {"log": b"firstsecond"}
+
+
+@known("a rank that was told that there is no such folder may not expect its mkdir to fail")
+def test_only_one_rank_wins_a_mkdir_though_both_have_looked_first(tmp_path):
+    job, winners = Job(tmp_path, "private"), []
+    job.step()
+    for calls in [calls for calls in job.ranks.values() if not calls.exists("case")]:
+        with suppress(FileExistsError):
+            winners.append(calls.mkdir("case"))
+    assert len(winners) == 1 or job.clash()
+
+
+@known("nothing but iterations orders two ranks' writes")
+def test_the_rank_that_writes_last_within_an_iteration_keeps_the_name(tmp_path):
+    job, received = Job(tmp_path, "private"), []
+    job.step(lambda: len(received))
+    for rank, calls in job.ranks.items():
+        calls.write("best", b"%d" % rank)
+        received.append(rank)
+    job.save()
+    assert job.fetch()["best"] == b"2"
+
+
+@known("the coordinator orders a program's looks for single names, but not its listings")
+def test_a_program_may_list_a_folder_before_another_rank_makes_a_name_there(tmp_path):
+    job = Job(tmp_path, "private", has_steps=False)
+    job.ranks[1].list()
+    job.ranks[0].mkdir("postProcessing")
+    assert job.clash() is None
