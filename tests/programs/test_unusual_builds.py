@@ -14,8 +14,8 @@ SOLVE += "return MPI_Finalize(); }\n"
 MAIN = "int solve(int);\nint main() { return solve(0); }\n"
 
 
-def compile_in(folder, text, *options):
-    subprocess.run(["mpicc.mpich", "-w", "-xc", "-", *options], input=text, text=True, cwd=folder, check=True)
+def compile_in(folder, text, *options, compiler="mpicc.mpich"):
+    subprocess.run([compiler, "-w", "-xc", "-", *options], input=text, text=True, cwd=folder, check=True)
 
 
 def remarks_on(program):
@@ -27,6 +27,12 @@ def test_a_sanitized_program_runs(tmp_path, options):
     compile_in(tmp_path, SOLVE + MAIN, "-fsanitize=address", *options, "-o", "solver")
     assert run(program_spec(["./solver"], 2), tmp_path)[0].status == 0
     assert "cannot look for leaks" in remarks_on(tmp_path / "solver")
+
+
+def test_a_script_may_choose_a_network_for_open_mpi(tmp_path):
+    compile_in(tmp_path, SOLVE + MAIN, "-o", "solver", compiler="mpicc.openmpi")
+    script = "export OMPI_MCA_btl=self,vader,tcp; ./solver"
+    assert run(program_spec(["sh", "-c", script], 2), tmp_path)[0].status == 0
 
 
 def test_a_solver_that_lies_in_a_library_is_examined(tmp_path):

@@ -73,6 +73,9 @@ def lost_variables(environment: Mapping[str, str], mpi_folder: str) -> dict[str,
     if environment.get("PMI_FD") != str(formats.PMI_FD):
         return {}
     renewed = renewed_paths(environment)
+    if "OMPI_MCA_btl_ofi_mode" in environment:  # the job began on ob1, and scripts often choose a network for that
+        layers = "OMPI_MCA_pml", "OMPI_MCA_btl"
+        renewed |= {name: _OPEN_MPI[name] for name in layers if environment.get(name) != _OPEN_MPI[name]}
     return renewed | _for_the_loader({**environment, **renewed}, mpi_folder)
 
 
