@@ -121,6 +121,13 @@ def test_a_packages_module_runs_after_its_package(tmp_path, project, monkeypatch
     assert "some_package" not in sys.modules
 
 
+def test_a_class_from_a_plain_folder_does_not_ship_that_folder(project, monkeypatch):
+    write(project, {"some_cases/job.py": JOB.format(VALUE), "some_cases/results.dat": ""})
+    monkeypatch.syspath_prepend(project)
+    target = as_target(importlib.import_module("some_cases.job").Solver)
+    assert first_build.build(target, [], {})[0].files == [project / "some_cases/job.py"]
+
+
 def test_a_class_is_submitted_by_the_name_that_means_it(project, monkeypatch):
     factory = "import ebbtide\ndef make():\n    class Solve(ebbtide.Job): pass\n    return Solve\n"
     write(project, {"factory.py": factory + "Solve, Fourth = make(), make()"})

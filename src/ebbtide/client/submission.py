@@ -293,6 +293,8 @@ def _module_in(folder: Path, module: str) -> str | None:
     if not module or module in sys.stdlib_module_names or module.startswith("ebbtide."):
         return None
     file = _file_of(folder.joinpath(*module.split(".")))
+    if file and "." in module:
+        return f"{folder}{PACKAGE_MARK}{Path(file).relative_to(folder)}"
     return file and _marked(Path(file), module)
 
 
@@ -305,6 +307,8 @@ def _marked(file: Path, module: str) -> str:
     names = module.split(".") + ["__init__"] * (file.stem == "__init__")
     if len(names) == 1 or names[0] == "ebbtide" or list(file.with_suffix("").parts[-len(names) :]) != names:
         return str(file)
+    if not any((folder / "__init__.py").exists() for folder in file.parents[: len(names) - 1]):
+        return str(file)  # plain folders run no code, and may hold far more than the job needs
     return f"{file.parents[len(names) - 1]}{PACKAGE_MARK}{Path(*file.parts[-len(names) :])}"
 
 

@@ -28,7 +28,7 @@ from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
 from ebbtide.store.blobs import Buffer, Objects
 from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, StoredInput
-from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter
+from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter, Span
 
 INLINE_BYTES = CHUNK_BYTES  # files that come to no more than this go inside the submission
 _MOST_BYTES_IN_0_2 = 64 << 20
@@ -102,8 +102,8 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
     begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, api.COPY_S), type=Upload)
     try:
         catalog = _store(objects_to_write(transport, begun) if begun.name else _DiscardedObjects(), large)
-        timeless = _store(_DiscardedObjects(), LargeFiles(large.files and _as_compared(large.files), ()))
-        compared = _with_index(large.compared, structs.replace(catalog, files=timeless.files))
+        timeless = large.files and _store_files(_DiscardedObjects(), _as_compared(large.files))
+        compared = _with_index(large.compared, structs.replace(catalog, files=timeless))
         fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
         rest = _with_contents(api.Submission(**fields), compared)
         yield structs.replace(rest, code=_with_index(submission.code, catalog), upload=begun.name or SKIPPED_UPLOAD)
@@ -139,11 +139,13 @@ def _size(source: InputFile) -> int:
 
 def _store(objects: Objects, large: LargeFiles) -> BundleIndex:
     inputs = [_store_input(objects, f"input-{number}", source) for number, source in enumerate(large.inputs)]
-    if large.files is None:
-        return BundleIndex(inputs)
+    return BundleIndex(inputs, large.files and _store_files(objects, large.files))
+
+
+def _store_files(objects: Objects, files: Plan) -> Span:
     with ChunkWriter(objects, "files") as writer:
-        shipping.write(large.files, cast(IO[bytes], writer))
-    return BundleIndex(inputs, writer.span)
+        shipping.write(files, cast(IO[bytes], writer))
+    return writer.span
 
 
 def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
