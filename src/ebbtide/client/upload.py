@@ -139,7 +139,7 @@ def _size(source: InputFile) -> int:
 
 def _store(objects: Objects, large: LargeFiles) -> BundleIndex:
     inputs = [_store_input(objects, f"input-{number}", source) for number, source in enumerate(large.inputs)]
-    return BundleIndex(inputs, large.files and _store_files(objects, large.files))
+    return BundleIndex(inputs, _store_files(objects, large.files) if large.files else None)
 
 
 def _store_files(objects: Objects, files: Plan) -> Span:
