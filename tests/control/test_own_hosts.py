@@ -27,7 +27,7 @@ class Rack(World):
 
     def launch(self, now, token, wanted):
         hosts = self.core.machines.hosts
-        offers = list(choice.offers(self._entries(), hosts.cordons, hosts.unproven).items())[:wanted]
+        offers = list(choice.offers(self._entries(), hosts.cordons, hosts.last).items())[:wanted]
         if not offers:
             raise NoneLeftError("no host is free")
         self.live |= {id: Instance(id, token, now, slots=slots) for id, slots in offers}

@@ -35,7 +35,7 @@ class Storm:
         pool.inventory.set_capacity(pool.now, self.quota)
         pool.cloud.account.boots_to_fail = 0
         for job in pool.jobs.values():
-            job.extra |= {"avoid": [], "suspects": [], "barred": None}
+            job.extra |= {"avoid": [], "suspects": [], "barred": []}
         pool.run(CALM_S)
         if not self.mixed:  # a search for machines of one arithmetic may go on for hours
             self._check_service()
@@ -74,7 +74,7 @@ class Storm:
             case 27 if job and job.size and not job.extra["anchored"]:
                 job.wants, job.sharing, job.extra["exact"] = job.limits.workers, None, True
             case 28 if job and machine:
-                job.extra |= {"suspects": [machine], "barred": draw.choice((None, machine))}
+                job.extra |= {"suspects": [machine], "barred": draw.choice(([], [machine]))}
             case number if 13 <= number < 26 and job and job.size and not job.extra["anchored"]:
                 self._change_demand(job, resize=number < 20)
 

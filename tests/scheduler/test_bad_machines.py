@@ -66,7 +66,7 @@ def test_a_growth_passes_over_free_slots_on_a_suspect():
 def test_a_barred_machine_is_replaced_and_released(machines):
     pool, job = with_spares(0, machines * SLOTS)
     bad = job.coordinator
-    crash(pool, job, suspects=[bad], barred=bad)
+    crash(pool, job, suspects=[bad], barred=[bad])
     assert job.size == (machines - 1) * SLOTS
     pool.until(lambda: job.size == machines * SLOTS and bad not in pool.ledger.by_state[State.UP], 120)
     assert bad not in job.machines
@@ -75,7 +75,7 @@ def test_a_barred_machine_is_replaced_and_released(machines):
 def test_a_barred_machine_is_used_only_if_the_job_could_not_otherwise_run():
     for machines in (1, 2):
         pool, job = with_spares(0, machines * SLOTS, quota=machines)
-        crash(pool, job, suspects=[job.coordinator], barred=job.coordinator)
+        crash(pool, job, suspects=[job.coordinator], barred=[job.coordinator])
         pool.run(30)
         assert job.size == SLOTS
 
@@ -85,15 +85,15 @@ def test_suspicion_grows_with_failed_assignments_and_fades_with_time():
     for assignment in range(3):
         suspects.blame(assignment, ["bad", "bad", f"other-{assignment}"])
         verdicts.append(suspects.rank(assignment))
-    assert verdicts == [([], None), (["bad"], None), (["bad"], "bad")]
-    assert suspects.rank(3 + MEMORY_S) == ([], None)
+    assert verdicts == [([], []), (["bad"], []), (["bad"], ["bad"])]
+    assert suspects.rank(3 + MEMORY_S) == ([], [])
 
 
 def test_no_machine_is_barred_when_the_job_fails_on_several():
     suspects = Suspects()
     for assignment in range(5):
         suspects.blame(assignment, ["a", "b"])
-    assert suspects.rank(0) == (["a", "b"], None)
+    assert suspects.rank(0) == (["a", "b"], [])
 
 
 def with_floor(job, floor):
@@ -133,7 +133,7 @@ def test_fixed_jobs_on_a_barred_machine_have_no_replacement_bought_that_they_do_
     for number in range(neighbours):
         pool.start(f"neighbour-{number}", 2, anchored=True)
         pool.start(f"elsewhere-{number}", 2, anchored=True)
-    job.extra |= {"suspects": [bad], "barred": bad, "immovable": immovable}
+    job.extra |= {"suspects": [bad], "barred": [bad], "immovable": immovable}
     pool.run(600)
     assert (bad in job.members) == immovable
     assert len(pool.inventory.machines) == (1 if immovable and not neighbours else 2)
@@ -143,7 +143,7 @@ def test_a_job_at_the_quota_regains_its_size_though_one_of_its_machines_is_barre
     pool = Pool(quota=2, slots=3, boot_s=(10, 10))
     job = pool.start("job", 6, anchored=True)
     bad = max(job.members)
-    crash(pool, job, suspects=[bad], barred=bad)
+    crash(pool, job, suspects=[bad], barred=[bad])
     pool.run(30)
     pool.until(lambda: job.size == 6, within_s=400)
     pool.run(600)

@@ -130,7 +130,7 @@ def test_a_job_behind_one_that_has_grown_is_told_so_and_gets_the_first_cores_tha
 @pytest.mark.parametrize("stage", [Stage.NEW, Stage.RECOVERING])
 def test_a_job_starts_on_its_barred_machine_if_no_other_can_be_had(stage: Stage) -> None:
     pool, (only,) = pool_of(1, SLOTS)
-    job = pool.submit("job", 2, suspects=[only], barred=only)
+    job = pool.submit("job", 2, suspects=[only], barred=[only])
     job.stage = stage
     pool.until(lambda: job.size == 2 and not job.pending, within_s=12)
     resized(pool, job, 4)
@@ -138,7 +138,7 @@ def test_a_job_starts_on_its_barred_machine_if_no_other_can_be_had(stage: Stage)
 
 def test_a_job_leaves_a_preempted_machine_for_its_barred_one_if_no_other_can_be_had() -> None:
     pool, (doomed, barred) = pool_of(2, SLOTS)
-    job = place(pool, "job", {doomed: 2}, suspects=[barred], barred=barred)
+    job = place(pool, "job", {doomed: 2}, suspects=[barred], barred=[barred])
     pool.preempt(doomed)
     pool.until(lambda: job.members == {barred: 2}, within_s=5)
 

@@ -3,7 +3,7 @@
 A cloud cannot be asked for a fingerprint: a machine's arithmetic is known only once it is up. So a job that is short of
 matching slots *searches*, by having machines launched. After a few rounds that bring only other machines, the job gives
 up and uses the matching slots that exist, or waits if those are too few. It then retries a few times, at long
-intervals.
+intervals. A team's own hosts cost nothing to try, so no job gives up while one of those is untaken.
 """
 
 import math
@@ -189,7 +189,8 @@ class _MixedPass:
         if search is None or progress or (search.tied and not demand.arithmetic):  # or its owner has untied it
             search = _Search(supply)
         # Until an unlike machine has been seen, a job that is still short is merely waiting its turn.
-        if short and search.seeking and not progress and (like < len(self._arrived) or search.found):
+        has_missed = short and search.seeking and not progress and (like < len(self._arrived) or search.found)
+        if has_missed and not (self._sizes.untaken and search.misses == FULL_ROUNDS - 1):
             search.count_miss(self._now, self._arrived)
         # A search that has missed is kept, or a job whose demand comes and goes would begin a new one each time.
         if not short and not search.misses:

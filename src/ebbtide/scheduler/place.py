@@ -107,7 +107,7 @@ class Placement:
     def _unfit(self, tenant: Tenant) -> set[str]:
         """Those of a tenant's machines that are closed, or that it has barred."""
         machines = tenant.workers.keys()
-        return (machines & self._closed.keys()) | (machines & {tenant.demand.barred})
+        return (machines & self._closed.keys()) | (machines & tenant.demand.barred)
 
     def _irreplaceable(self) -> list[Machine]:
         """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
@@ -196,7 +196,7 @@ class Placement:
 
     def _rooms_to_run(self, tenant: Tenant, count: int, wanted: bool = True) -> dict[str, int]:
         """For workers without which the job cannot go on. A barred machine is better than none."""
-        return self._picker.rooms(tenant, count, wanted, even_barred=tenant.demand.barred not in self._supply.slow)
+        return self._picker.rooms(tenant, count, wanted, barred=self._supply.slow.keys() & tenant.demand.barred)
 
     def _grow(self, tenant: Tenant) -> None:
         """Adds workers. A sharing job divides its claim among them; any other job needs a free core for each."""

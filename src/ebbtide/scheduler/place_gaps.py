@@ -67,7 +67,7 @@ class GapJoiner:
         """The fullest other machine that has room for one of the tenant's workers."""
         groups = list(self._occupancy.candidates(tenant, wanted=True))
         # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
-        unfit = (source, tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
+        unfit = (source, *tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
         fullest = (m for m in chain.from_iterable(reversed(groups)) if m not in unfit and m not in self._closed)
         return next((machine for machine in fullest if self._occupancy.room(tenant, machine)), None)
 

@@ -22,21 +22,24 @@ class Picker:
         """`homes` are the machines of jobs that stay together. A new job would be scattered over what those lend."""
         self._occupancy, self._last, self._homes = occupancy, last, homes
 
-    def rooms(self, tenant: Tenant, count: int, wanted: bool = True, even_barred: bool = False) -> dict[str, int]:
+    def rooms(
+        self, tenant: Tenant, count: int, wanted: bool = True, barred: Collection[str] | None = None
+    ) -> dict[str, int]:
         """Machines that have room for the tenant's workers, and for how many. See `Occupancy.room`.
 
         They are its own and the emptiest others, as many as give a choice for `count` workers, or else all there are.
         Its own include a barred one that it has to stay on, since more workers there add no risk.
+        `barred` takes the place of the machines that it has barred.
         """
         occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
-        barred = None if even_barred else demand.barred
+        barred = demand.barred if barred is None else barred
         limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count)
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
         lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
         homes = self._homes if demand.stage is Stage.NEW and tenant.whole else ()
         for group in occupancy.candidates(tenant, wanted):
-            for machine in (machine for machine in group if machine not in homes):
-                if machine not in workers and machine != barred and (room := occupancy.room(tenant, machine, wanted)):
+            for machine in (machine for machine in group if machine not in homes and machine not in barred):
+                if machine not in workers and (room := occupancy.room(tenant, machine, wanted)):
                     rooms[machine] = room
                     if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:
                         break
@@ -50,7 +53,7 @@ class Picker:
         """Adds as many of `count` workers as these rooms hold. Returns how many are left over."""
         fill = self._pack if tenant.is_packed else self._spread
         count = fill(tenant, count, {machine: room for machine, room in rooms.items() if machine not in self._last})
-        for machine in sorted(rooms.keys() & self._last, key=lambda m: (m == tenant.demand.barred, m)):
+        for machine in sorted(rooms.keys() & self._last, key=lambda m: (m in tenant.demand.barred, m)):
             count -= self._add(tenant, machine, min(count, rooms[machine]))
         return count
 

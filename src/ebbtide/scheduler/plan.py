@@ -87,7 +87,7 @@ class Demand(Struct):
     avoid: Sequence[str] = ()  # machines that it has found slow
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
     suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
-    barred: str | None = None  # the suspect that is so probably broken that the job would rather wait for another
+    barred: Sequence[str] = ()  # the suspects that are so probably broken that the job would rather wait for others
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
     unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
@@ -146,7 +146,7 @@ class Demand(Struct):
 
     def leaves(self, machine: str) -> bool:
         """Whether it moves off a machine that is closed, though not draining."""
-        return not self.immovable and (not self.anchored or machine == self.barred)
+        return not self.immovable and (not self.anchored or machine in self.barred)
 
     def backing_off(self) -> "Demand":
         """What a recovering job states while it pauses: it wants no machine, and keeps its part of the quota."""

@@ -75,7 +75,7 @@ class Supply:
         self.may_gain_room = freeing > 0 or len(ledger.reachable) < len(self.up)  # with no machine added
         self.obstacle = ledger.obstacle(now)
 
-        self.barred = {d.barred for d in jobs if d.barred is not None and d.barred in self.up}
+        self.barred = {machine for d in jobs for machine in d.barred if machine in self.up}
         self.slow = slow | dict.fromkeys(self.barred, True)  # true if it is to be replaced
         self.last_resort = set(self.slow).union(self.drained, *(d.suspects for d in jobs))
         self._asked_for, self._offers = sizes.untaken[: ledger.unanswered], sizes.untaken[ledger.unanswered :]
@@ -132,10 +132,14 @@ class Supply:
         return bool(unused) and sum(d.cores for d in jobs) <= sum(machine.slots or self.slots for machine in sound)
 
     def _barred_in_vain(self, jobs: Sequence[Demand]) -> list[str]:
-        """The machines that stand empty, because a running job that lacks cores has barred them."""
-        lacking = (d for d in jobs if d.stage is Stage.RUNNING and d.granted < d.cores - ROUNDING)
+        """The machines that stand empty, because a job that lacks cores has barred them.
+
+        A job with no workers tries such a machine again rather than wait for a boot, unless an own host is free.
+        """
+        may_wait = (d for d in jobs if d.stage is Stage.RUNNING or self._offers)
+        lacking = (d for d in may_wait if d.granted < d.cores - ROUNDING)
         used = ({*d.held, d.coordinator, *d.other_coordinators} for d in jobs)
-        barred = self.barred.intersection(d.barred for d in lacking)
+        barred = self.barred.intersection(machine for d in lacking for machine in d.barred)
         return sorted(barred and barred.difference(*used))
 
     def usable(self) -> list[Machine]:
@@ -162,8 +166,8 @@ class Supply:
         numbers += f", {self.coming} are on their way"
         if demand.width > 1:
             numbers += f"; each worker needs {demand.width} free slots on one machine"
-        if demand.barred in self.up:
-            numbers += f"; it does not use {demand.barred}, where it keeps failing"
+        if barred := [machine for machine in demand.barred if machine in self.up]:
+            numbers += f"; it does not use {', '.join(barred[:3])}, where it keeps failing"
         if ahead:
             numbers += f", and jobs ahead wait for {ahead:.4g}"
         rejected = obstacle is not None and obstacle[0] is Cause.CLOUD_ERROR

@@ -49,16 +49,16 @@ def obstacle(report: Report) -> str:
     return report.obstacle
 
 
-def offers(entries: Collection[Entry], barred: Container[str] = (), last: Container[str] = ()) -> dict[str, int]:
+def offers(entries: Collection[Entry], barred: Container[str] = (), last: Iterable[str] = ()) -> dict[str, int]:
     """The ids and slots of the machines that can be had, best first. `barred` and `last` name hosts.
 
-    The largest go first, since a job then spans the fewest hosts.
+    The largest go first, since a job then spans the fewest hosts. Those in `last` follow, in its order.
     """
-    usual = usual_kind(entries)
+    usual, late = usual_kind(entries), {name: place for place, name in enumerate(last, 1)}
 
-    def place(report: Report) -> tuple[bool, bool, int, str]:
+    def place(report: Report) -> tuple[int, bool, int, str]:
         traits = report.traits
-        return report.name in last, (traits.mode, traits.processor) != usual, -traits.slots, report.name
+        return late.get(report.name, 0), (traits.mode, traits.processor) != usual, -traits.slots, report.name
 
     heard = sorted((entry.report for entry in entries if entry.is_heard), key=place)
     return {one.offer: one.traits.slots for one in heard if one.offer and one.name not in barred and not obstacle(one)}

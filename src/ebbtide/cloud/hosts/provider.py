@@ -41,7 +41,7 @@ class HostsProvider:
         return await self._ask_all("/hosts")
 
     async def launch(
-        self, token: str, count: int, bootstrap: Bootstrap, barred: Container[str] = (), last: Container[str] = ()
+        self, token: str, count: int, bootstrap: Bootstrap, barred: Container[str] = (), last: Iterable[str] = ()
     ) -> list[Instance]:
         """It claims no host that is `barred`, and those in `last` only if there are no others.
 

@@ -7,6 +7,8 @@ The counts are kept in the job's record.
 """
 
 from collections.abc import Iterable, Sequence
+from itertools import chain
+from statistics import mode
 
 from msgspec import structs
 
@@ -89,7 +91,7 @@ class Suspects:
 
     def __init__(self) -> None:
         self._failures: dict[str, set[int]] = {}
-        self._shunned: dict[str, set[int]] = {}  # those that were surely no fault of the job's; newest last
+        self._shunned: dict[tuple[int, frozenset[str]], list[str]] = {}  # each group, the likeliest first
         self._failed_at: dict[str, float] = {}
         self._blamed: set[str] = set()  # since the last call of `rank`
 
@@ -102,24 +104,27 @@ class Suspects:
     def shun(self, assignment: int, machines: Sequence[str]) -> None:
         """One of these machines is certainly at fault. It is taken to be the one named most often, or else last."""
         self.blame(assignment, machines)
-        for machine in machines:
-            self._shunned[machine] = {assignment, *self._shunned.pop(machine, ())}
+        self._shunned[assignment, frozenset(machines)] = list(dict.fromkeys(reversed(machines)))
 
-    def rank(self, now: float) -> tuple[list[str], str | None]:
-        """The machines that the job should use last, and the one that it should not use at all.
+    def rank(self, now: float) -> tuple[list[str], list[str]]:
+        """The machines that the job should use last, and those that it should not use at all.
 
-        When several machines fail it again and again, the fault is probably the job's own, and none is barred.
+        One is barred from each group that was shunned, so no placement that has failed is repeated. When several
+        machines fail it again and again with none shunned, the fault is probably the job's own, and none is barred.
         """
         if not self._failures:
-            return [], None
+            return [], []
         self._failed_at.update(dict.fromkeys(self._blamed, now))
         self._blamed.clear()
         for machine in [machine for machine, at in self._failed_at.items() if now - at > MEMORY_S]:
             del self._failures[machine], self._failed_at[machine]
-            self._shunned.pop(machine, None)
+            self._shunned = {key: group for key, group in self._shunned.items() if machine not in group}
         suspects = [machine for machine, failures in self._failures.items() if len(failures) >= SUSPECT_AFTER]
-        if self._shunned:
-            barred = max(reversed(self._shunned), key=lambda machine: len(self._shunned[machine]))
-            return sorted({*suspects, *self._shunned}), barred
+        groups, barred = list(reversed(self._shunned.values())), []
+        while groups:
+            barred.append(mode(chain.from_iterable(groups)))
+            groups = [group for group in groups if barred[-1] not in group]
+        if barred:
+            return sorted(set(suspects).union(*self._shunned.values())), barred
         worst = [machine for machine in suspects if len(self._failures[machine]) >= BAR_AFTER]
-        return suspects, worst[0] if len(worst) == 1 else None
+        return suspects, worst if len(worst) == 1 else []

@@ -12,6 +12,8 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, CordonRecord
 from ebbtide.protocol.api import HostState, HostView
 
+PASSED_OVER_S = 3600.0
+
 
 class Hosts:
     """Says which hosts may be claimed, and in what order."""
@@ -19,6 +21,7 @@ class Hosts:
     def __init__(self, outbox: Outbox, cordons: dict[str, CordonRecord]) -> None:
         self.cordons = cordons
         self.unproven: set[str] = set()  # their last machines did not come up, so other hosts are tried first
+        self._passed_over: dict[str, float] = {}  # those that were of no use to a job, and when at the latest
         self._entries: dict[str, Entry] = {}
         self._outbox = outbox
 
@@ -32,6 +35,16 @@ class Hosts:
         if self.unproven:
             self.unproven.difference_update(map(host_of, machines))
 
+    def pass_over(self, now: float, machines: Iterable[str]) -> None:
+        """A job cannot use these. Their hosts are taken last for a while, whatever ids their next machines have."""
+        recent = {host: at for host, at in self._passed_over.items() if now - at < PASSED_OVER_S}
+        self._passed_over = recent | dict.fromkeys(map(host_of, machines), now)
+
+    @property
+    def last(self) -> list[str]:
+        """The hosts to claim only if there are no others. The one that has failed most lately is the very last."""
+        return sorted({*self.unproven, *self._passed_over}, key=lambda host: (self._passed_over.get(host, 0.0), host))
+
     def set_cordon(self, name: str, cordon: CordonRecord | None) -> None:
         if cordon is None:
             self.cordons.pop(name, None)
@@ -40,7 +53,7 @@ class Hosts:
         self._outbox.write(CLUSTER, f"cordons/{name}", cordon)
 
     def offers(self) -> dict[str, int]:
-        return choice.offers(self._entries.values(), self.cordons, self.unproven)
+        return choice.offers(self._entries.values(), self.cordons, self.last)
 
     def slot_bytes(self, machine: str) -> int:
         """The memory for each slot of a machine that is on offer."""

@@ -167,6 +167,8 @@ class BlockRuntime:
     def _apply(self, now: float, report: JobReport) -> None:
         job = self._job
         recovery.pass_over(job, report.unreachable)  # first, since the same report may free them
+        if report.declined is not None and not report.is_immovable:
+            recovery.move_declined(job, report.settled)
         progress = (report.seen, report.settled, report.declined)
         reports.update_members(job, now, Membership(report.task, *progress, report.members, report.holding))
         if report.ranks:

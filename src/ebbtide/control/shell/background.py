@@ -102,7 +102,7 @@ class BackgroundIO:
         resources.history.note("launch", token=launch.token, count=launch.count)
         provider, call = resources.provider, resources.provider.launch
         if isinstance(provider, HostsProvider) and (hosts := self._core.machines.hosts):
-            call = partial(provider.launch, barred=hosts.cordons, last=hosts.unproven)
+            call = partial(provider.launch, barred=hosts.cordons, last=hosts.last)
         reply = await _call_cloud(call(launch.token, launch.count, bootstrap))
         await self._apply(lambda now: self._core.machines.launched(now, launch.token, reply))
 

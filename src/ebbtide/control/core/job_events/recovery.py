@@ -40,6 +40,13 @@ def pass_over(job: Job, tasks: Iterable[int]) -> None:
         job.context.request_pass()
 
 
+def move_declined(job: Job, assignment: int) -> None:
+    """Whatever the error, moves that are declined one after the other count against the machines that they add."""
+    tasks, asked = job.tasks, job.tasks.record.assignment
+    if asked and asked.number == assignment and tasks.in_flight and job.sizing.declined is not None:
+        pass_over(job, [number for number, task in tasks.by_number.items() if task.machine not in tasks.member_slots])
+
+
 def update_task(job: Job, status: TaskStatus, cut_off_s: float) -> None:
     """`cut_off_s` is how long the task's calls to the store have failed while the controller's have not.
 
@@ -117,6 +124,10 @@ def roll_back(job: Job, now: float) -> None:
         _count_failure(job, now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
         if not lost:  # a stall or a broken link names no machine
             _suspect(job, job.tasks.machines())
+            if broken.blame == "machine" and not broken.unrestored and record.setbacks >= backoff.SUSPECT_AFTER:
+                tasks = list(job.tasks.by_number)
+                turn = record.setbacks % max(len(tasks), 1)  # so each is left in its turn, however far apart they fail
+                pass_over(job, tasks[turn:] + tasks[:turn])
     record.last_failure = cause[:TEXT_CHARS]
     record.rollbacks += record.term_began_at is not None  # an attempt that never iterated has lost no work
     if broken.unrestored:

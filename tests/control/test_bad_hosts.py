@@ -1,15 +1,20 @@
 """A placement that has failed is not repeated while an untried host is free."""
 
+import asyncio
+import os
+import random
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, MagicMock
+
 import pytest
 from msgspec import structs
 
 from ebbtide.cloud.hosts.messages import host_of
+from ebbtide.launcher import interface, resident
 from ebbtide.protocol.control import Broken
 from tests.control.standins import StandInAgent
 from tests.control.test_own_hosts import Rack
 from tests.control.test_queue import ask, runs
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="launches ignore what jobs have found")
 
 
 class Faulty(Rack):
@@ -72,3 +77,52 @@ def test_a_saved_job_finds_the_one_free_host_that_computes_as_it_does(monkeypatc
         rack.cordon(host, None)
     ask(rack, "resume", job)
     runs(rack, job, 60)
+
+
+@pytest.mark.parametrize("fault", ["refuses", "stalls"])
+@pytest.mark.parametrize("seed", range(20))
+def test_a_job_gets_to_sound_hosts_whichever_others_are_bad(fault, seed):
+    draw = random.Random(seed)
+    workers = draw.randint(1, 3)
+    rack = Faulty(fault, draw.sample("abcdefg", draw.randint(1, 5 - workers)), **dict.fromkeys("abcdefg", 1))
+    job = rack.submit(workers, least=workers)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 600)
+
+
+def test_a_job_that_no_host_can_start_fails_and_holds_none():
+    rack = Faulty("refuses", "abc", a=1, b=1, c=1)
+    job = rack.submit(1)
+    rack.until(lambda: rack.status(job).state == "failed" and not rack.taken, 1000)
+
+
+async def events_of_a_start(monkeypatch, tmp_path, flags=0, why_no_python=None):
+    """What a rank reports if its program may not be run, with its scratch folder mounted with these flags."""
+    monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=flags))
+    monkeypatch.setattr(resident, "why_no_python", lambda _: why_no_python)
+    monkeypatch.setattr(resident, "command_for", MagicMock())
+    monkeypatch.setattr(resident.Rank, "start", AsyncMock(side_effect=PermissionError(13, "Permission denied")))
+    rank = MagicMock(_set_up=AsyncMock(return_value=(None, "")), _files=None, _emit=(events := []).append)
+    rank._household.settings.scratch = tmp_path
+    with pytest.raises(asyncio.CancelledError):
+        await resident.Resident.start(rank, None)
+    return [type(event) for event in events]
+
+
+async def test_a_noexec_scratch_folder_ends_only_the_attempt(monkeypatch, tmp_path):
+    assert await events_of_a_start(monkeypatch, tmp_path) == [interface.Failed]
+    assert await events_of_a_start(monkeypatch, tmp_path, os.ST_NOEXEC) == [interface.Crashed]
+
+
+def test_at_the_cap_a_bad_host_is_exchanged_for_another():
+    rack = Faulty("refuses", "a", a=1, b=1)
+    rack.core.machines.set_limits(1, None)
+    job = rack.submit(1)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 600)
+
+
+def test_at_the_cap_a_job_leaves_a_host_on_which_it_stalls():
+    rack = Faulty("stalls", "b", a=1, b=1, c=1)
+    rack.core.machines.set_limits(2, None)
+    job = rack.submit(2, least=2)
+    rack.until(lambda: rack.saves_on_sound_hosts(job) or rack.status(job).term > 5, 600)
+    assert rack.saves_on_sound_hosts(job)
