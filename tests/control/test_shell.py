@@ -122,6 +122,7 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
     with mock.patch.object(Ledger, "billed_minutes", return_value=0.0):  # as when the cloud corrects an end
         assert "ebbtide_billed_machine_seconds_total 0.0" not in await rig.ok("GET", "/metrics")
     assert await rig.ok("POST", "/v1/teardown?wait=40") == {
+        "followed": [],
         "cancelled": [],
         "machines_left": [],
         "suspended": [job],

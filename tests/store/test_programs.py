@@ -77,9 +77,9 @@ def test_a_launcher_checks_its_server_at_every_start(tmp_path):
 def test_a_new_etcd_is_given_no_experimental_flag(tmp_path):
     said = tmp_path / "flags"
     rig = Rig(tmp_path, "etcd", programs=str(pretend_etcd(tmp_path / "bin", "3.7.1", f'echo "$@" >> {said}')))
-    rig.start(0, flags=("--accept-loss",))
+    rig.start(0, 1, 2)
     try:
         eventually(lambda: said.exists() and said.read_text(), "etcd is started")
     finally:
-        rig.kill(0)
+        rig.kill(0, 1, 2)
     assert "--peer-skip-client-san-verification" in said.read_text() and "experimental" not in said.read_text()
