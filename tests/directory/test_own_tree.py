@@ -38,8 +38,8 @@ def test_nor_if_the_job_has_made_that_name_again(tmp_path, shipped):
     job = Job(tmp_path, shipped=shipped)
     job.ranks[0].append("log", b"early")
     Path(job.ranks[0].cwd, "log").unlink()
-    job.ranks[0].append("log", b"new")
     with pytest.raises(DirectoryError, match="log was removed"):
+        job.ranks[0].append("log", b"new")
         job.save()
 
 
