@@ -9,4 +9,7 @@ mostly one that is about to move. Moves have lanes that watch every job of a kin
 
 **Proposed fix.** Give `Storm._on_moves` the hold's purpose as a parameter, and add a lane for programs' saves.
 
-This has no expected failure, since it shows only by chance, in a run of ten minutes.
+**Also open.** Only 3 of [the last 14 full campaigns](../real-clusters-after-the-switch.md) were clean, and none with `--large`. Four missed their coverage, and six met Garage's
+[slow refill](garage-refills-slowly-under-writes.md) or [recovery](garage-short-of-cpu.md). No answer was wrong. This entry stays open until each of the three modes has passed with a fresh seed.
+
+**Test.** `tests/known_issues/test_campaign.py` shows a program's drain to the lanes that watch every job. They strike one for a move, and miss one for a save.

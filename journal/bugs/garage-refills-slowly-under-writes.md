@@ -13,4 +13,5 @@ and only then is the rest of the data fetched. All of it competes with the jobs'
 one of 8 GB took 243 s, of which 116 s were the pushes. That failed the campaign. Pushing at once saves a third of that stage at most.
 In a later `--large` campaign on ten cores of its own, the longest catch-up took 96 s.
 
-This has no expected failure, since it shows only with many gigabytes and starved cores.
+**Test.** The minutes show only with many gigabytes. `tests/known_issues/test_stores.py` shows the order that adds to them: while one push is under way, the node knows of
+an object from the other, and has not begun to fetch at full speed. It does not show the competition with jobs' writes.

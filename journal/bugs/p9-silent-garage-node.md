@@ -18,5 +18,6 @@ listing then waited for that launcher. The socket itself must now have an unansw
 **Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, and for the open part `tests/known_issues/test_stores.py`.
 
 **Also open.** With one node or only its launcher paused, an independent tester (a model) saw saves stall for 20 to 30 s or more in some runs, even after
-both others had dropped the node. The cause is not known; the tester's guess is the S3 client's timeout of 30 s. No fix was tried.
-This has no test of its own: it shows only in some runs, each of which takes a replicated cluster and half a minute.
+both others had dropped the node. A client that already has a connection to the paused launcher waits for all of `S3Spec.timeout_s`, 30 s, before it tries the next endpoint.
+Each client draws its own order of endpoints, so only some runs show it. No fix was tried. A client could ask a second endpoint after a few silent seconds.
+The same file has a test of this.

@@ -19,12 +19,13 @@ The job now has no last iteration, and `make test` runs the test alone. On four 
 only with `lend=0`: under a steady lull, seven runs of ten lowered the claim and kept the workers. It stays as a second test.
 
 **Checked by** an independent tester (a model), who found the new test steady, but less strict: its job has 270 s to resize, where the demo's
-has about 45. That is why the old test stays too.
+has about 45. That is why the old demand stays too, as an expected failure.
 
 **Other plans for the demo** were tried, three runs each on four cores: the present one, a third swell, and `lend=0`. All nine grew and shrank, so
 nothing showed another plan to be better. In one run of the present plan, the only growth came in the last tenth.
 
 **Open.** Since ranks became processes, the demo's jobs [seldom shrink on four busy cores](../demo.md#the-third-form-beside-mpiexec), so its bill is
-above `mpiexec`'s. The old test is kept, as an expected failure that may pass. On four cores of a host with a load average of 150 to 300, it failed once and passed once.
+above `mpiexec`'s. On real cores the old test passed or failed by chance, so it now asks the same of a simulated job of the demo's shape.
+That job shrinks and grows with the usual costs of a start and a move. It keeps its four workers once the demo's clock makes those costs thirty times as large.
 
 **Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.

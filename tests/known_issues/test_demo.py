@@ -1,27 +1,28 @@
-"""Known issues of the demo."""
+"""See journal/bugs/t1-demo-test-needs-quiet-cores.md."""
 
-import time
+import dataclasses
+import math
 
 import pytest
 
-from ebbtide.cli.demo.command import demo
-from ebbtide.cli.demo.reference import Reference, plan_for
-from ebbtide.cli.demo.run import Turn
-from ebbtide.cluster.cluster import up
+from ebbtide.cli.demo.plan import PERIODS, SPEED, make_plan
+from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.run import simulate
+from ebbtide.lab.workload.format import Cloud, Job, Workload
+
+ITERATIONS, STEP_S = 450, 0.1 * SPEED  # on the cloud's clock
+NO_SLACK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="so short a job cannot pay for a resize")
 
 
-@pytest.mark.xfail(reason="in some runs the job rightly rides out its short swells on its slack", strict=False)
-def test_a_four_core_demo_both_grows_and_shrinks_within_its_own_run(tmp_path):
-    """The job is sized to this host by a pilot, as in the demo, and is followed only until it has done both."""
-    seconds = next(option.default for option in demo.params if option.name == "seconds")
-    plan = plan_for(4, seconds, tmp_path / "pilot", lambda _: None)
-    solver = plan.solvers[-1]
-    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        turn = Turn(cluster, client, [solver], {solver.program: Reference(seconds, b"")})
-        grew = shrank = False
-        while not (grew and shrank):
-            assert not turn.over, client.explain(turn.jobs[0].id).decisions
-            time.sleep(0.25)
-            turn.poll()
-            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(turn.jobs[0].id)]
-            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
+@pytest.mark.parametrize("dearer", [1.0, pytest.param(SPEED, marks=NO_SLACK)], ids=["in real time", "in the demo"])
+def test_a_four_core_demo_both_grows_and_shrinks_within_its_own_run(dearer):
+    """A simulated job of the demo's shape. A start or a move takes real time, so the demo's clock makes it dearer."""
+    plan, usual = make_plan(4, dict.fromkeys(PERIODS, ITERATIONS)), dataclasses.asdict(Charges())
+    factors = {name: 1 / dearer if name.endswith("_per_s") else dearer for name in usual if name.endswith("_s")}
+    charges = Charges(**{name: usual[name] * factor for name, factor in factors.items()})
+    size, period = plan.solvers[0].workers, plan.solvers[0].period
+    swells = [(n, size * STEP_S * (0.02 + 0.98 * math.sin(math.pi * n / period) ** 2)) for n in range(0, ITERATIONS, 5)]
+    job = Job("demo", "sweep", 0, size, 1, size, ITERATIONS, size, 1024, swells, STEP_S / 2)
+    workload = Workload("demo", 1, Cloud(plan.slots_per_machine, (60, 60), [(0, plan.machines)]), [job], [])
+    started = simulate(workload, processes=1, charges=charges).details["workers_started"]
+    assert started > size, "the job never shrank and grew again"

@@ -2,13 +2,16 @@
 
 import os
 import signal
+from functools import partial
 from pathlib import Path
 
 import pytest
 
 import ebbtide
+from ebbtide.cluster.processes import marked
 from tests.conftest import eventually
 from tests.live import paced
+from tests.live.patience import unless_hung
 
 JOBS = Path(paced.__file__)
 EXAMPLES = {
@@ -49,22 +52,22 @@ def assert_same_bits(client, job, expected):
 def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(example, start_cluster, brake):
     """Growing, shrinking and growing again all work for everything that we ship."""
     params = {"example": example, "params": EXAMPLES[example], "brake": str(brake)}
-    with start_cluster(cloud={"slots_per_machine": 32}).client() as client:
+    cluster = start_cluster(cloud={"slots_per_machine": 32})
+    until = partial(unless_hung, lambda: [process.pid for process in marked(cluster.name)])
+    with cluster.client() as client:
         fixed = client.submit(f"{JOBS}:Paced", {**params, "brake": ""}, workers=8, policy="fixed").id
         expected = ebbtide.run(paced.Paced(**{**params, "brake": ""}))
         assert assert_same_bits(client, fixed, expected).resizes == 0
 
         job = client.submit(f"{JOBS}:Paced", params, workers=8, max_workers=120, policy="balanced").id
-        eventually(lambda: client.job(job).iteration)
+        until(lambda: client.job(job).iteration)
         for workers in (120, 8, 13):
             scale(client, job, workers)
-        assert eventually(lambda: client.job(job).saved)
+        assert until(lambda: client.job(job).saved)
         assert client.job(job).rollbacks == 0
-        victim, *_ = eventually(
-            lambda: members(client, job)[3:]
-        )  # while it is being packed, all are joining or leaving
+        victim, *_ = until(lambda: members(client, job)[3:])  # while it is being packed, all are joining or leaving
         os.kill(victim.pid, signal.SIGKILL)
-        eventually(lambda: client.job(job).rollbacks)
+        until(lambda: client.job(job).rollbacks)
         brake.unlink()
 
         assert assert_same_bits(client, job, expected).rollbacks == 1
