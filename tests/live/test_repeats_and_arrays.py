@@ -53,6 +53,8 @@ def test_a_repeat_with_another_variable_is_refused_in_the_older_packing_too(clie
     assert client.submit("grow.py:Grow", submission_id="mesh").id == first.id
     with pytest.raises(RefusedError, match="different job"):
         client.submit("grow.py:Grow", submission_id="mesh", env={"MESH": "fine"})
+    with pytest.raises(RefusedError, match="different job"):
+        client.submit("grow.py:Grow", submission_id="mesh", after=[first.id])
 
 
 @pytest.mark.parametrize(("size", "top"), [(1, ""), (1, "ebbtide.Input('cache')"), (INLINE_BYTES + 1, "")])

@@ -117,7 +117,8 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
 def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
     """The submission as release 0.2.0 sent it, whose bundles have other bytes. None if it could not have sent it."""
     large = submission.large if isinstance(submission, LargeSubmission) else LargeFiles(None, ())
-    if large.inputs or submission.from_job or (large.files and large.files.size > _MOST_BYTES_IN_0_2):
+    is_too_large = large.files and large.files.size > _MOST_BYTES_IN_0_2
+    if large.inputs or is_too_large or submission.from_job or submission.after or submission.after_as_given:
         return None
     source, code = io.BytesIO(submission.code), io.BytesIO()
     if large.files:

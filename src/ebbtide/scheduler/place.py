@@ -164,13 +164,11 @@ class Placement:
         supply = self._supply
         launches = sorted((machine.launched_at, machine.slots) for machine in supply.booting) if new else []
         slots_by_then = list(accumulate((slots for _, slots in launches), initial=0))
-        later, counted_on = [], 0.0
+        later, counted_on, may_come = [], 0.0, supply.coming or supply.ledger.held < supply.quota
         for tenant in new:
             due_at, cores = tenant.demand.submitted_at + START_LEAD_S, tenant.demand.cores
             in_time = max(0, slots_by_then[bisect.bisect_right(launches, (due_at, math.inf))] - counted_on)
-            if (
-                supply.now < due_at and supply.ledger.held - supply.ledger.unanswered < supply.quota
-            ) or in_time >= cores:
+            if (supply.now < due_at and may_come) or in_time >= cores:
                 later.append(tenant)
                 counted_on += cores
             elif not self._start(tenant):
