@@ -181,7 +181,21 @@ def by_a_rename(calls, data):
     calls.read("scratch")
 
 
+def under_a_lock(calls):
+    calls.files.before(Lock(f"{calls.cwd}/input", exclusive=True))
+    calls.write("scratch", b"a")
+    calls.read("scratch")
+
+
+def as_a_counter(calls):
+    calls.append("scratch", b"")
+    for _ in range(2):
+        calls.write("scratch", calls.read("scratch") + b"1")
+
+
 AFTER_THE_SWITCH = {
+    "under a lock": (False, under_a_lock),
+    "as a counter": (False, as_a_counter),
     "written anew": (True, lambda calls: (calls.write("scratch", b"a"), calls.read("scratch"))),
     "by one descriptor": (True, lambda calls: calls.write("scratch", b"a", os.O_RDWR | os.O_CREAT | os.O_TRUNC)),
     "read by one": (True, lambda calls: (calls.write("scratch", b"a"), calls.files.rank or calls.read("scratch"))),

@@ -172,6 +172,16 @@ async def test_a_shared_map_is_told_at_each_thaw_and_open_files_at_a_restore(mod
     assert set(recorder.lines[1:-3]) == {"Open f restored", "Open d restored"}
 
 
+async def test_a_capture_tells_of_the_open_files_but_for_those_that_are_only_appended_to(mode):
+    opens = "os.open('input', O_CREAT | O_RDWR), os.open('common', O_CREAT | O_WRONLY | O_APPEND)"
+    script = (PRELUDE + opens + UNTIL_THE_GATE_OPENS).replace("socket.socket(socket.AF_UNIX).detach()", "0")
+    async with Run(sys.executable, "-Ic", script, mode=mode, watcher=(recorder := Recorder())) as run:
+        await run.until_printed()
+        await run.checkpoint()
+        await run.finish()
+    assert {path.rpartition("/")[2] for path in recorder.held} & {"input", "common"} == {"input"}
+
+
 class Strict(Recorder):
     def before(self, event):
         if event.path.endswith("forbidden"):

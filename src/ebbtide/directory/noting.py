@@ -47,6 +47,8 @@ class Noter:
         self._received_unasked: int | None = None  # before the job's own code began in this iteration
         self._recent: dict[str, _Recent] = {}
         self._looks = Counter[str]()  # in this iteration
+        self._made_for_want: set[str] = set()
+        self._locks: set[bytes] = set()  # the exclusive ones that it has taken in this iteration
         self._first_looks = Counter[str]()
         self.is_first_to_look = False  # no rank has made the name that the next event looks for
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
@@ -69,6 +71,7 @@ class Noter:
         self._recent.clear()
         self._looks.clear()
         self._patterns.clear()
+        self._locks.clear()
         self._entered.clear()
         self.uses.is_polling = False
         self._maybe_open = set(filter(is_open, self._maybe_open))
@@ -188,12 +191,14 @@ class Noter:
                 self._create(path, folder, link_to, by_open)
             case Lock(path, exclusive) if not self._recent_of(path).is_hdf5:
                 self.note("locked" if exclusive else "locked to read", path)
+                self._locks.update([self._relative(path)] if exclusive else [])
                 self._maybe_locked.update([] if exclusive or self._only_reads else [path])
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
                 if append:
                     self.note("appended", path)
                 if mapped:  # so its contents may change unseen
                     self._recent_of(path).needs_other = True
+                    self.uses.scratch.get(self.iteration, {}).pop(self._relative(path), None)
                 elif self._only_reads and path in self._recent and self._recent[path].is_updating:
                     self._note_read_back(path)
                 if not self._only_reads and start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
@@ -258,11 +263,20 @@ class Noter:
             self._note_if_pipe(path)
 
     def _note_scratch(self, path: str, draft: str | None = None) -> None:
-        """The rank writes the file anew, or renames a `draft` of its own over it."""
-        if self._only_reads:
-            files, checksums = self.uses.scratch.setdefault(self.iteration, {}), _checksums(draft) if draft else None
-            if (file := files.setdefault(self._relative(path), Scratch(checksums=checksums))).checksums != checksums:
-                file.checksums = None
+        """The rank writes the file anew, or renames a `draft` of its own over it.
+
+        A rank that has read the old file, or makes it once for want of it, takes it for a common file.
+        """
+        recent = self._recent_of(path)
+        if not self._only_reads or recent.needs_other:
+            return
+        if path in self._looks and not recent.was_there and path not in self._made_for_want:
+            self._made_for_want.add(path)
+            return
+        files, checksums = self.uses.scratch.setdefault(self.iteration, {}), _checksums(draft) if draft else None
+        file = files.setdefault(self._relative(path), Scratch(checksums=checksums, locks=set(self._locks)))
+        if file.checksums != checksums:
+            file.checksums = None
 
     def _note_read_back(self, path: str) -> None:
         if file := self.uses.scratch.get(self.iteration, {}).get(self._relative(path)):

@@ -71,6 +71,7 @@ class Scratch(Struct, array_like=True):
 
     is_read_back: bool = False  # with no message received in between
     checksums: bytes | None = None  # if the file came whole, by a rename
+    locks: set[bytes] = set()  # taken earlier in the iteration; ranks that all take one lock may be taking turns
 
 
 class Uses(Struct, array_like=True):
@@ -124,7 +125,7 @@ def find_clash(encoded: Iterable[bytes], in_mid_step: bool = False, is_over: boo
     is_judged = not in_mid_step or any(uses.is_polling or uses.of("watched") for uses in ranks)
     if is_judged and (cause := _clash_in_trees(ranks)):
         return Clash(cause, is_curable=True)
-    if cause := _race_for_scratch(ranks):
+    if not in_mid_step and (cause := _race_for_scratch(ranks)):
         return Clash(cause, is_curable=False)
     is_judged = not in_mid_step or any(uses.node.is_polling for uses in ranks)
     notes = {uses.rank: uses.node for uses in ranks if uses.node.names}
@@ -143,7 +144,8 @@ def _race_for_scratch(ranks: list[Uses]) -> str | None:
     for (_, path), found in sorted(writers.items()):
         contents = {file.checksums for _, file in found}
         readers = [uses for uses, file in found if file.is_read_back]
-        if found[1:] and readers and (None in contents or len(contents) > 1):
+        take_turns = set.intersection(*(file.locks for _, file in found))
+        if found[1:] and readers and not take_turns and (None in contents or len(contents) > 1):
             other = next(uses.rank for uses, _ in found if uses is not readers[0])
             return (
                 f"rank {readers[0].rank} reads {readers[0].shown(path)} back while rank {other} writes it anew, and "

@@ -31,6 +31,7 @@ from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.tree import Removal, Tree
 
 _WRITING = os.O_WRONLY | os.O_RDWR | os.O_CREAT | os.O_TRUNC
+_ONLY_APPENDING = os.O_WRONLY | os.O_APPEND
 _FICLONE, _FICLONERANGE = 0x40049409, 0x4020940D
 _MAP_KIND = mmap.MAP_SHARED | mmap.MAP_ANONYMOUS
 _RWF_APPEND = 0x10
@@ -90,7 +91,8 @@ def tell_maps(tree: Tree) -> None:
 
 def tell_held(tree: Tree, head: Head) -> None:
     """A restore opens these files by their names, so the watcher must see that they are still the same."""
-    sources = [file.state.source for file in head.open_files if isinstance(file.state, RegularFile)]
+    needed = (file for file in head.open_files if file.flags & (os.O_ACCMODE | os.O_APPEND) != _ONLY_APPENDING)
+    sources = [file.state.source for file in needed if isinstance(file.state, RegularFile)]
     mapped = [mapping.source for process in head.processes for mapping in process.mappings]
     names = {source.path for source in (*sources, *mapped) if isinstance(source, Named)}
     tree.tell_held([tree.view.outside(os.fsdecode(name)) for name in names - {file.path for file in head.inputs}])
