@@ -1,0 +1,28 @@
+# What the fixes to messages and files cost
+
+Each fix was kept, whatever it cost. The runs alternated between ed243df4 and 74cb94d1, on four cores of an otherwise idle AMD EPYC virtual machine. Cells give all three runs, in microseconds.
+
+**Messages:** one way between two ranks, in a ping-pong of `MPI_Send` and `MPI_Recv` under `python -m tests.fabric.harness`. The long messages' times vary too much to give a ratio.
+
+| | before | after |
+| --- | --- | --- |
+| MPICH, 8 bytes | 0.84, 1.00, 1.35 | 0.92, 0.97, 0.91 |
+| MPICH, 1 MiB | 50, 194, 210 | 58, 52, 49 |
+| Open MPI, 8 bytes | 0.84, 0.86, 0.90 | 1.14, 1.15, 1.32 |
+| Open MPI, 1 MiB | 53, 81, 201 | 115, 137, 243 |
+
+An independent tester (a model) saw one of MPICH's tests of one-sided calls, `manyget`, take five times as long under Open MPI. That was one run, before fragments grew to 64 KiB.
+
+**Files:** a Python job's median call, by `python -m tests.directory.call_costs`, with a listing and an outside append added.
+
+| | private, before | after | shared, before | after |
+| --- | --- | --- | --- | --- |
+| append | 147, 228, 214 | 160, 161, 157 | 118, 163, 120 | 140, 139, 142 |
+| append outside the directory | 373, 630, 363 | 611, 361, 361 | 365, 369, 369 | 364, 367, 382 |
+| `stat` | 222, 158, 150 | 167, 167, 166 | 2, 2, 2 | **155, 154, 160** |
+| read a small file | 525, 477, 334 | 414, 403, 407 | 21, 21, 20 | **394, 690, 405** |
+| list a folder | 417, 415, 405 | 1217, 728, 688 | 7, 7, 11 | **691, 665, 708** |
+| new file | 889, 1169, 834 | 1148, 1134, 1107 | 710, 734, 723 | 1129, 1122, 1152 |
+| remove | 219, 309, 212 | 433, 434, 437 | 177, 238, 180 | 401, 410, 402 |
+
+A Python job that has switched to shared mode now has its reads traced, so that a race for a scratch file is seen. The costs of spooled output, of restores and of a program's paths were not measured.
