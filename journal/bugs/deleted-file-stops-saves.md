@@ -1,6 +1,6 @@
 # A job that held deleted files stopped saving on a crowded host
 
-Status: fixed
+Status: partly fixed
 
 **Found by** `tests/data/test_drawn_operations.py`, twice, while other tests ran on the host. At one of those times they had 720 ranks.
 
@@ -26,3 +26,5 @@ a disk and no such list. Other holders are [sought only for files elsewhere](rem
 the cost here came at every checkpoint, so a bound would have hidden it, and would slow a job whose checkpoints are truly costly.
 
 **Test.** `test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job` in `tests/snapshot/test_file_events.py`.
+
+**Still open.** That gap: in the simulation, after one capture of 8 s, a job whose later captures would be cheap saves nothing in the next two minutes. `tests/known_issues/test_remainders.py` shows it.

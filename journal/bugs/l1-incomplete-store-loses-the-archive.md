@@ -1,6 +1,6 @@
 # One `list` on an incomplete store lost every archived job
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models): with the checkpoints still being copied back, and with a web page at the S3 endpoint.
 
@@ -18,3 +18,5 @@ A 0.2.0 log that is away when its job is archived is kept, and read later.
 Ids that users chose now stay until `max_keys` needs their room, at one small record each.
 We first meant to keep the old root too, but the jobs' own
 objects hold all that it does.
+
+**Still open.** While jobs are missing, a used id that `max_keys` has pushed out makes its job a second time. `tests/known_issues/test_remainders.py` shows it.

@@ -1,6 +1,6 @@
 # A leader's crash cut a log to 8 KiB
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), who cancelled an archived job and killed the leader. The documents admitted it for running
 jobs.
@@ -19,3 +19,5 @@ followed. `logs` waits for that commit.
 
 **Later.** A crash could still lose a minute of lines that nobody had read. [The whole log](../whole-log.md) is now stored. Where a crash on a full
 disk loses lines of the controller's own copy, the log marks the gap. The same file tests both.
+
+**Still open.** Those lines are marked, but they are lost. `tests/known_issues/test_remainders.py` shows it.

@@ -1,6 +1,6 @@
 # Calls went on silently with a name elsewhere that a rollback could not undo
 
-Status: fixed
+Status: partly fixed
 
 **Found by** `python -m tests.directory.random_runs FIRST END elsewhere`, which was written to look for the cause of [a lost file](ranks-can-tell-a-snapshot.md).
 Nine of the first 300 seeds, not all of which were run, got another result from some call than an undisturbed run, and went on.
@@ -20,3 +20,5 @@ Afterwards, seeds 3000-3089, 4000-4089 and 5000-5089 made 2,551 moves and as man
 These two causes can give the loss that was seen once, but that run depended on timing, so it is not proved that they did.
 
 **Test.** The last two tests in `tests/directory/test_elsewhere.py`.
+
+**Still open.** A rollback cannot undo a change to a file elsewhere that has hard links, so a right job stops by name. `tests/known_issues/test_remainders.py` shows it.

@@ -1,0 +1,13 @@
+# A job that is preempted often never saves
+
+Status: open
+
+**Found by** an independent tester (a model), from what [the design](../spot-notices.md#an-upload-that-outlasts-the-notice) admits. It has been reproduced in the simulation.
+
+**How it shows.** A job whose upload takes 200 s gets a notice every 150 s. It moves each time with no rollback, but has no checkpoint after 750 s, so a crash would lose all its work.
+
+**Cause.** An upload that would outlast the notice is given up.
+
+**No fix was tried.** The part could be handed to a worker that stays.
+
+**Test.** `tests/known_issues/test_remainders.py`.
