@@ -19,4 +19,11 @@ Since every module of the project must be brought into the copy to be loaded, wh
 watch shows which data files the build has read without shipping them. Those are named, but not shipped, since one may be a `.env`.
 
 **Costs.** `TMPDIR` needs room for the shipped files. Compiled code and child programs see only what is shipped or has appeared, as in a block.
-A project's package on `PYTHONPATH` now runs from its copy, so files that it finds outside itself by `__file__` must be shipped too.
+
+**What the first version broke,** as an independent tester (a model) found. Each has a test in `tests/job/test_first_build.py`.
+
+- A module from `PYTHONPATH` no longer found the files around it, and silently took a default. Its code still comes from the copy, but its
+  `__file__` names the original wherever that exists. So what it reads or writes by that path is live, like any file outside the job's directory.
+- An installed job took all of `site-packages` for its project.
+- Old files appeared in a folder that the job had removed and made again.
+- A `BUNDLE` that was imported, or that meant something else, was refused.

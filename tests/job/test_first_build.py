@@ -96,6 +96,38 @@ def test_blocks_run_the_modules_that_the_build_loaded(tmp_path, project, monkeyp
     assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == dict.fromkeys([*ways, "late", "child"], 42)
 
 
+def test_a_folder_that_the_job_makes_afresh_is_empty(project):
+    top = "shutil.rmtree('a'); os.makedirs('a/frames'); assert not os.listdir('a/frames')\n"
+    top += "subprocess.run(['rm', '-rf', 'b']); os.mkdir('b')"
+    write(project, {"a/frames/0": "", "b/0": "", "job.py": JOB.format(IMPORTS + top)})
+    assert first_build.build("job.py:Solver", [], {})[0].files == [project / "job.py"]
+
+
+def test_a_module_from_the_import_path_finds_the_files_around_its_original(tmp_path, project, monkeypatch):
+    module = "import pathlib\ndef value(): return (pathlib.Path(__file__).parents[2] / 'setting').read_text()"
+    job = JOB.format("import helper, os\nassert os.path.dirname(helper.__file__) == os.getcwd()\nfrom m.a import value")
+    write(project, {"jobs/job.py": job, "jobs/helper.py": "", "src/m/a.py": module, "setting": "mine"})
+    monkeypatch.setenv("PYTHONPATH", "src:jobs", prepend=os.pathsep)
+    assert result_after_edits(tmp_path, JobConfig("jobs/job.py:Solver")) == "mine"
+
+
+def test_an_installed_job_ships_none_of_its_neighbours(tmp_path, project, monkeypatch):
+    own = {"solver/__init__.py": "", "solver/job.py": JOB.format("import library")}
+    write(folder := tmp_path / "site-packages", own | {"library.py": ""})
+    monkeypatch.setenv("PYTHONPATH", str(folder), prepend=os.pathsep)
+    chosen, built = first_build.build(f"{folder}/./solver/job.py:Solver", [], {})
+    assert chosen.files == [folder / name for name in own] and "library" in built.seen.installed
+
+
+def test_a_bundle_may_be_imported_or_mean_something_else(project):
+    shipped = {"fuel.py": "BUNDLE = ['UO2'] * 4 + ['MOX']", "pk/a.py": "BUNDLE = ['t']", "pk/t": ""}
+    write(project, shipped | {"job.py": JOB.format("import fuel\nfrom pk.a import *")})
+    assert project / "pk/t" in first_build.build("job.py:Solver", [], {})[0].files
+    write(project, {"job.py": JOB.format("BUNDLE = ['TYPO'.lower()]")})
+    with pytest.raises(JobError, match="cannot ship typo"):
+        first_build.build("job.py:Solver", [], {})
+
+
 def test_a_linked_script_imports_from_beside_its_real_file(tmp_path, project):
     job = JOB.format("import model\nBUNDLE = ['case.txt']\ndef value(): return model.value(), open('case.txt').read()")
     write(tmp_path, {"solver/job.py": job, "solver/model.py": VALUE, "project/model.py": "", "project/case.txt": "a"})

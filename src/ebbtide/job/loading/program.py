@@ -7,6 +7,7 @@ A job is named within a folder by its *entry*, which takes one of two forms:
 """
 
 import ast
+import filecmp
 import importlib
 import importlib.util
 import inspect
@@ -15,7 +16,7 @@ import multiprocessing
 import os
 import pkgutil
 import sys
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from functools import partial
 from importlib.machinery import BuiltinImporter, FrozenImporter, ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
@@ -91,14 +92,28 @@ class Program:
         # Other files hide installed modules as they always do, even those that Ebbtide has imported for itself.
         self._hiding = {module.name for module in pkgutil.iter_modules([*first, str(self.import_root)])} - yielding
 
-    def find_spec(self, name: str, path: object = None, *_: object) -> ModuleSpec | None:
+    def find_spec(self, name: str, path: Sequence[str] | None = None, *_: object) -> ModuleSpec | None:
         """Called by the import system, ahead of any search of the path."""
-        if name in self._installed or path is not None or not self._copies or _is_inside_python(name):
+        if name in self._installed or not self._copies or _is_inside_python(name):
             return self._installed.get(name)
         # `sys.path` itself is left alone, since the job may be about to take its folder off again.
-        spec = PathFinder.find_spec(name, self._with_copies(sys.path))
+        spec = PathFinder.find_spec(name, self._with_copies(sys.path) if path is None else path)
         places = [spec.origin or "", *(spec.submodule_search_locations or ())] if spec else []
-        return spec if any(Path(place).is_relative_to(self.folder) for place in places) else None
+        if not (spec and any(Path(place).is_relative_to(self.folder) for place in places)):
+            return None
+        spec.origin = spec.origin and self._named_as_original(Path(spec.origin), name)
+        return spec
+
+    def _named_as_original(self, file: Path, module: str) -> str:
+        """The `__file__` of a module whose code is read from a copy. The files around its original are not shipped."""
+        folder = file.parents[min(module.count(".") + file.name.startswith("__init__."), len(file.parents) - 1)]
+        for entry, copy in self._copies.items():
+            # An entry that is the very object `copy` was put there by this class. Any other means the copy itself.
+            if copy == str(folder) and all(one is copy or os.path.abspath(one) != copy for one in sys.path):
+                original = entry / file.relative_to(folder)
+                if os.path.isfile(original) and (file.suffix == ".py" or filecmp.cmp(file, original, shallow=False)):
+                    return str(original)
+        return str(file)
 
     def enter(self) -> Self:
         """Gives the process the program's working directory, import path, arguments and empty standard input."""

@@ -177,6 +177,18 @@ def _find_package_root(main: Path, needs: _Needs) -> Path | None:
     return parents[depth] if depth else None
 
 
+def folders_for(name: str, folders: Sequence[Path], main: Path) -> list[Path]:
+    """Those from which to ship a module. The neighbours of a job's installed package are no part of its project."""
+    on_path = {Path(entry).resolve() for entry in os.environ.get("PYTHONPATH", "").split(os.pathsep) if entry}
+
+    def is_installation(folder: Path) -> bool:
+        is_pips_target = folder in on_path and any(folder.glob("*.dist-info"))
+        return is_pips_target or folder.name in ("site-packages", "dist-packages")
+
+    above = main.parent.parents
+    return [one for one in folders if one not in above or main.is_relative_to(one / name) or not is_installation(one)]
+
+
 def find_module(name: str, folders: Sequence[Path]) -> Path | None:
     """The file or package folder that `import name` would find in these folders."""
     for folder in folders:
@@ -209,15 +221,23 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
         return [path for match in matches for path in _files(match, private, hidden, is_top=match == home)]
 
     wanted = [main, *map(Path, seen.files), *named(patterns, main)]
-    wanted += [path for file, bundle in seen.bundles.items() for path in named(bundle, Path(file))]
+    matched = set()
+    for module, pattern in ((module, pattern) for module, bundle in seen.bundles.items() for pattern in bundle):
+        with suppress(JobError):  # the module may have imported the list from another folder
+            wanted += named([pattern], Path(module))
+            matched.add(pattern)
+    for module, bundle in seen.bundles.items():
+        if module == str(main) or matched.intersection(bundle):  # any other list is not one of files
+            named([pattern for pattern in bundle if pattern not in matched], Path(module))  # which refuses them
     if package_root and ((own := home / main.relative_to(home).parts[0]) / "__init__.py").is_file():
-        wanted.append(own)
+        wanted += [own, own.with_name(f"{own.name}.libs")]  # where a wheel keeps its shared libraries
     modules, searched = list(seen.modules), {"ebbtide"}
     chosen: set[Path] = set()
     while wanted or modules:
         for top in {module.partition(".")[0] for module in modules} - searched:
             searched.add(top)
-            found = {folder: path for folder in folders if (path := find_module(top, [folder]))}
+            places = folders_for(top, folders, main)
+            found = {folder: path for folder in places if (path := find_module(top, [folder]))}
             wanted += found.values()
             sources |= found.keys()
         files, wanted, modules = {file for path in wanted for file in _files(path, private)} - chosen, [], []

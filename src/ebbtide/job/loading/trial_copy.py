@@ -16,7 +16,7 @@ from ebbtide.job.loading.shipping import version_of
 
 _COPIED_AT_A_LOOK_BYTES = 256 << 20  # compiled code may open a file unseen, after Python has asked whether it exists
 _EVENTS_THAT_READ = {"ctypes.dlopen", "os.link", "os.rename", "os.truncate", "os.utime", "sqlite3.connect"}
-_EVENTS_THAT_NAME = {"os.chdir", "os.chmod", "os.mkdir", "os.remove", "os.rmdir"}
+_EVENTS_THAT_NAME = {"os.chdir", "os.chmod", "os.remove", "os.rmdir"}
 
 
 class TrialCopy:
@@ -32,6 +32,7 @@ class TrialCopy:
         self.read: set[Path] = set()  # those of them that it has opened
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
         self._hollow: set[Path] = set()
+        self._removed: set[Path] = set()
         self._lock, self._is_busy = threading.RLock(), False
 
     def place_of(self, original: Path) -> Path:
@@ -92,7 +93,9 @@ class TrialCopy:
         return watched
 
     def _on_event(self, event: str, arguments: tuple[Any, ...]) -> None:
-        if event in _EVENTS_THAT_READ or (event == "open" and not arguments[2] & (os.O_TRUNC | os.O_WRONLY)):
+        if event == "os.mkdir" or (event == "open" and arguments[2] & os.O_EXCL and not isinstance(arguments[0], int)):
+            self._look_for(Path(os.fsdecode(arguments[0])).parent, 0)  # a block could make this name, so it stays free
+        elif event in _EVENTS_THAT_READ or (event == "open" and not arguments[2] & (os.O_TRUNC | os.O_WRONLY)):
             if (original := self._look_for(arguments[0], sys.maxsize)) and original in self.looked_at:
                 self.read.update([] if self.was_written(str(self.place_of(original))) else [original])
         elif event == "open" or event in _EVENTS_THAT_NAME:
@@ -122,8 +125,11 @@ class TrialCopy:
         return None
 
     def _show(self, original: Path, is_shipped: bool = True) -> None:
-        """Each name appears only once, so that the job can remove it."""
-        if original in self._versions:
+        """Each name appears only once, and none below one that the job has removed."""
+        is_known = original in self._versions
+        if original.parent in self._removed or (is_known and not os.path.lexists(self.place_of(original))):
+            self._removed.add(original)
+        if is_known or original in self._removed:
             return
         place, status = self.place_of(original), original.stat()
         self._versions[original] = None

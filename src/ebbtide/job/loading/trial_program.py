@@ -4,14 +4,14 @@ import importlib
 import inspect
 import os
 import sys
-from collections.abc import Iterable
-from importlib.machinery import ModuleSpec, PathFinder
+from collections.abc import Iterable, Sequence
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import FrameType, ModuleType
 from typing import Any, Self
 
 from ebbtide.job.loading.program import Program, is_within
-from ebbtide.job.loading.project import Plan, SeenImports, find_module, gather
+from ebbtide.job.loading.project import Plan, SeenImports, find_module, folders_for, gather
 from ebbtide.job.loading.trial_copy import TrialCopy
 
 _IMPORTERS = ("importlib", "_frozen_importlib", "pkgutil", "runpy", "ebbtide.job.loading")  # which act for a caller
@@ -47,7 +47,7 @@ class TrialProgram(Program):
         self._lead_children_to_copies()
         return self
 
-    def find_spec(self, name: str, path: object = None, *_: object) -> ModuleSpec | None:
+    def find_spec(self, name: str, path: Sequence[str] | None = None, *_: object) -> ModuleSpec | None:
         if path is None:
             self._on_import(name)
         return super().find_spec(name, path)
@@ -56,7 +56,9 @@ class TrialProgram(Program):
         """Notes the modules that have been loaded from the copy in any way, and their `BUNDLE` lists."""
         for module in sys.modules.copy().values():
             attributes = getattr(module, "__dict__", {})  # an ordinary look-up would make a lazy module load
-            if isinstance(file := attributes.get("__file__"), str) and (original := self._note_file(file)):
+            loader = attributes.get("__loader__")
+            file = loader.path if isinstance(loader, SourceFileLoader) else attributes.get("__file__")
+            if isinstance(file, str) and (original := self._note_file(file)):
                 patterns = _patterns(attributes.get("BUNDLE"), may_be_one=original == str(self._main))
                 self.seen.bundles[original] = list(map(self._copy.original_of, patterns))
         with self._copy.unwatched():
@@ -100,7 +102,7 @@ class TrialProgram(Program):
             if not (frame and self._copy.holds(frame.f_code.co_filename)):
                 return False
         folders = [self._home, self._main.parent, self._main.resolve().parent, *map(Path, self.seen.folders)]
-        return find_module(name, folders) is not None
+        return find_module(name, folders_for(name, folders, self._main)) is not None
 
     def _note_folders(self) -> bool:
         """Returns whether the import path has gained a folder of the project."""
