@@ -25,7 +25,7 @@ def test_each_row_links_to_an_open_bug_and_each_open_bug_has_a_row():
 def test_each_open_bug_names_its_expected_failure_and_none_is_left_over():
     named = {name: re.findall(r"tests/known_issues/(\w+\.py)", entry) for name, entry in open_bugs().items()}
     untested = [name for name, files in named.items() if not files]
-    assert [name for name in untested if "has no expected failure" not in open_bugs()[name]] == []
+    assert untested == []
     failing = {file.name for file in (ROOT / "tests" / "known_issues").glob("*.py") if "xfail" in file.read_text()}
     assert {file for files in named.values() for file in files} == failing
 
@@ -36,3 +36,8 @@ def test_the_readme_repeats_the_issues_that_give_a_wrong_answer_or_lose_data():
         return rows(re.sub(r"\]\([^)]+\)", "]", section))
 
     assert table("README.md", "Known issues") == table(PAGE, "A wrong answer, or lost data")
+
+
+def test_every_expected_failure_is_strict():
+    sources = {file.name: file.read_text() for file in (ROOT / "tests" / "known_issues").glob("*.py")}
+    assert [name for name, source in sources.items() if source.count("xfail(") != source.count("strict=True")] == []

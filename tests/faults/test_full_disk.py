@@ -68,11 +68,12 @@ def test_with_everything_on_one_full_disk_commands_answer_and_jobs_end_rightly_a
 
 
 @may_mount
-def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a_job(tmp_path):
-    disk = SmallDisk(tmp_path / "disk", 16)
+@either_kind
+def test_a_stopped_cluster_starts_on_a_full_disk_with_new_settings_and_deletes_a_job(tmp_path, state_only):
+    disk = SmallDisk(tmp_path / "disk", 16 if state_only else 16 + IMAGES_MIB)
     with quick_cluster(disk.folder) as cluster, cluster.client() as client:
         assert_right(
-            client, client.submit(Chain, {"iterations": 12, "state_only": True}, name="kept", workers=2).id, 12
+            client, client.submit(Chain, {"iterations": 12, "state_only": state_only}, name="kept", workers=2).id, 12
         )
     with disk.kept_full(), quick_cluster(disk.folder, tuning=TUNING) as cluster, cluster.client() as client:
         assert_right(client, "kept", 12)

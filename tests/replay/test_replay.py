@@ -105,7 +105,8 @@ async def test_answers_are_cached_by_job(tmp_path):
     assert second.found["a"] == "0" * 32 and second.found["b"] not in ("0" * 32, first.found["a"])
 
 
-def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp_path):
+@pytest.mark.parametrize("is_quiet", [False, pytest.param(True, marks=pytest.mark.alone)], ids=["busy", "quiet"])
+def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp_path, is_quiet):
     cloud = CloudConfig(slots_per_machine=2, quota=8, local_machines=False, machines_per_host=8)
     config = ClusterConfig(directory=str(tmp_path / "up"), history=str(tmp_path / "history"), speed=SPEED, cloud=cloud)
     with up(config) as cluster:
@@ -124,6 +125,8 @@ def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp
         assert second.details["machines"] == 2 and len(minutes) == 4
         assert (first.machine_minutes, second.machine_minutes) == (sum(minutes[:2]), sum(minutes[2:]))
         assert max(minutes[2:]) <= math.ceil(second.jobs[0].finished_s / 60) + 1, "a machine outstayed its job"
+        if is_quiet:  # on busy cores the job itself takes longer
+            assert 2 <= second.machine_minutes <= 4
         assert second.longest_leak_s < 120 and second.machines_left == 0
 
 

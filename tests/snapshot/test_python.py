@@ -40,7 +40,7 @@ async def all_disturbed(python, script, names):
 def test_kept_pools_event_loops_and_databases_survive_random_disturbance(host, public):
     if not host.as_root and not os.path.exists(SYSTEM_PYTHON):
         pytest.skip(f"needs {SYSTEM_PYTHON}")
-    jobs = programs.STANDARD + programs.WITH_CHILDREN * (not host.denied or not host.as_root)
+    jobs = programs.STANDARD + programs.WITH_CHILDREN
     if host.as_root:
         jobs = jobs + programs.WITH_PACKAGES + [programs.joblib_pool]
     names, script = [job.__name__ for job in jobs], shutil.copy(programs.__file__, public)

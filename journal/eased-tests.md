@@ -1,0 +1,46 @@
+# A second look at the tests that were eased
+
+These tests were changed or dropped between 0.5.0 and the first release with ranks as processes. A model that wrote none of the changes judged each.
+All trials ran on four cores of an overloaded host. "Read" means that the verdict rests on the change and its journal, with no run.
+
+## Put back
+
+| change | verdict and outcome |
+| --- | --- |
+| A kill during a replay accepted any later attempt, in place of exact counts of rollbacks. | Less strict. It demands exact counts again, which are 2 and then 3 in today's scenario. It still accepts a save below 100, which the new attempt may rightly have made. |
+| A replay's bill was bounded by its job's time, in place of 4 minutes. | Less strict, since a slow job passes. The old bound is back in a second case that runs alone. The busy case stays as it is. |
+| Programs with children were left out for root in Docker. | Less strict, with no reason given. They are back, and pass. |
+| A cluster's start on a full disk was tried only with `state_only`. | Less strict. It is tried with images too, and passes. |
+
+## The old form fails
+
+| change | verdict and outcome |
+| --- | --- |
+| The test of a claim saved every 10 s, in place of every second. | Less strict. The old form got 0.60 where it demands 0.7, in one run of four. It is [an open bug](bugs/claim-is-not-kept-whole.md). |
+| A test passes `unchanged=["cffi"]`. | What it asserts is the same, and alone it needs no such option. But the refusal that it avoids is [an open bug](bugs/run-refuses-a-right-script.md). |
+
+## As strict as before
+
+| change | why |
+| --- | --- |
+| The drought's cliff moved from 1,500 to 2,000 at today's costs. | At 1,500 only the test's premise fails: the first job takes 1.04 and is not late, and its neighbours take 0.96. The old cliff stays with light ranks. |
+| Three tests that wait for a shrink run alone. | Read. Their demands are the same. On busy cores a job has no slack, and a shrink would make it late. |
+| `keeps-running` excuses waits after the last iteration, and faults of the job's own machines. | Read. It checks that a drought stops no iteration, and neither case is that. No other check bounds the wait after the last iteration. |
+| The simulation's limit on progress grows by what a slow machine adds. | Read. It excuses only slowness that the test itself injects, after the patience has begun. |
+| The simulation's judge accepts a lost fast copy after a cut between its reader and last holder. | Read. It needs an injected fault for every holder. |
+| Two tests of full disks give images 400 MiB more. | Read. The disk is then filled, so the room is not left, and the old cases stay. |
+| A flipped bit in an unchunked object is tried with `state_only`. | Read. That keeps the old form of the object, and the other case has images. |
+| The corpus does not compare states that hold a descriptor's number. | Read. Two plain runs differ in it. The jobs still report whether a move has kept it. |
+
+## Less strict, and not put back
+
+These were only read. Each needs more than undoing a change.
+
+| change | what is missing |
+| --- | --- |
+| The `--sharing` campaign has three long jobs and a head start. | Its checks are the same, but the old workload missed its coverage. That falls under [the campaign's open entry](bugs/campaign-can-miss-a-programs-save.md). Short jobs' lack of slack has [the demo's](bugs/t1-demo-test-needs-quiet-cores.md). |
+| `on-a-core` and `cores-fit` leave out floating ranks, and a running rank's work is trimmed by up to a tick. | The trimming is within the clock's error. Floating ranks hold no core, so the old check cannot apply, but nothing audits their use against their claims. |
+| The audit believes an attempt that reports its fast copy lost. | It should demand a recorded fault. |
+| A store with room for two checkpoints is tried only with `state_only`. | A case with images, and as tight a margin. |
+| Four tests of leavers' files, and two mutants, went with the code that they tested. | `tests/data/test_files_in_checkpoints.py` shrinks a live job that writes. No deterministic test delays a leaver's files. |
+| The campaign demands a refusal of `--from` a job with variables, and does not read programs' saved work in mid-run. | The refusal is today's documented behaviour. The check of programs' saved work was never written. |
