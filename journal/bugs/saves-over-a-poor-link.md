@@ -1,10 +1,14 @@
 # A job stays unsaved where its link to the store is slow or cut
 
-Status: open
+Status: partly fixed
 
 **Found by** two black-box trials, one run each, on a very busy host. Neither gave a wrong answer.
 
 - At 12 Mbit/s, a job with 68 MiB of state had uploaded 583 MiB after 401 s, and had no checkpoint. Nothing was sent twice. A first checkpoint holds the ranks' images and libraries too.
 - One machine was cut off from the store, but not from the controller. Its job went on iterating for the 130 s that it was watched, unsaved and unmoved, though other machines could be had.
 
-The causes have not been traced, so this has no expected failure yet.
+**Fix.** A machine whose calls on a folder store block now loses its job (`tests/runtime/test_store_calls.py`). The trial with the cut has not been run again.
+
+**Still open.** A first checkpoint is far larger than the state, since it holds every library that the ranks map.
+
+**Test.** `tests/known_issues/test_slow_hosts.py`. A small Python job's libraries take 137 MiB in the store, which is over 90 s at 12 Mbit/s.
