@@ -3,6 +3,7 @@
 import pytest
 from msgspec import structs
 
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
@@ -61,6 +62,19 @@ def test_the_time_without_records_does_not_age_the_jobs_that_are_found(from_back
     world.run(400)
     assert listed(world) == [job]
     world.until(lambda: not listed(world), 200)
+
+
+def test_a_job_that_is_swept_but_not_yet_archived_as_its_controller_stops_is_found(world):
+    job = world.core.jobs[ended(world)]
+    world.blobs.put(f"jobs/{job.full_id}/output/000000000001-1-a", [b"output"])
+    Catalogue(world.blobs).store_stopped(world.core.archiver.as_stopped(world.now, job))
+    world.hold = UpdateArchive
+    world.until(lambda: world.held)
+    world.store = {}
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(1)
+    assert listed(world) == [job.id]
 
 
 def test_an_accepted_loss_outlasts_its_leader(world):

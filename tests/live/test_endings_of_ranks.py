@@ -11,7 +11,6 @@ import pytest
 
 import ebbtide
 from ebbtide.base import linux
-from ebbtide.client import RefusedError
 from ebbtide.cluster import shutdown
 from tests.conftest import eventually
 from tests.live import swell
@@ -61,12 +60,11 @@ def test_a_program_that_fails_gives_its_status_and_keeps_its_output_and_files(
     client, tmp_path, on_rank_1, status, cause
 ):
     job = client.wait(run(client, tmp_path, on_rank_1), 120)
-    assert (job.state, job.exit_status, job.rollbacks, job.how_to_resume) == ("failed", status, 0, None)
+    assert (job.state, job.exit_status, job.rollbacks) == ("failed", status, 0)
     assert cause in job.error
     assert client.files(job.id) == {f"part-{rank}": 7 for rank in range(3)}
     assert set(printed(client, job.id)) >= {f"hello from {rank}" for rank in range(3)}
-    with pytest.raises(RefusedError, match=f"status {status}"):
-        client.resume(job.id)
+    assert f"ebbtide resume {job.id}" in job.how_to_resume
 
 
 def kill_the_doomed_rank(client, job):

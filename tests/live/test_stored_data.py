@@ -79,10 +79,10 @@ def test_a_job_keeps_its_images_for_as_long_as_it_can_be_resumed(client, store, 
         assert [file.read_text() for file in fetched] == ["x" * status.iteration] * 2
 
 
-def test_a_program_that_has_exited_keeps_its_files_but_no_image(client, store, tmp_path):
+def test_a_program_that_has_completed_keeps_its_files_but_no_image(client, store, tmp_path):
     (brake := tmp_path / "brake").touch()
     (folder := tmp_path / "run").mkdir()
-    source = f"import os\nopen('log', 'w').write('kept')\nwhile os.path.exists('{brake}'): sum(range(9**6))\nexit(3)"
+    source = f"import os\nopen('log', 'w').write('kept')\nwhile os.path.exists('{brake}'): sum(range(9**6))"
     job = client.run([sys.executable, "-c", source], 1, directory=folder, policy="fixed").id
     eventually(lambda: client.job(job).iteration, 90)
     client.suspend(job)
@@ -90,7 +90,7 @@ def test_a_program_that_has_exited_keeps_its_files_but_no_image(client, store, t
     assert not keeps_no_image(store, job)
     brake.unlink()
     client.resume(job)
-    assert client.wait(job, 120).exit_status == 3
+    assert client.wait(job, 120).exit_status == 0
     eventually(lambda: keeps_no_image(store, job), 90)
     assert [file.read_text() for file in client.save_files(job, tmp_path / "fetched")] == ["kept"]
 

@@ -6,7 +6,7 @@ from itertools import islice
 
 from msgspec import structs
 
-from ebbtide.control.archive.catalogue import Catalogue, is_stored_job
+from ebbtide.control.archive.catalogue import Catalogue, is_archived_job
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
@@ -61,7 +61,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.ListUnneeded(job, int(keep_from), _, imageless):
             sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
             # The job is in the record store, so any archived copy of it is out of date.
-            keys = {*store.obsolete(keep_from), *filter(is_stored_job, sizes)}
+            keys = {*store.obsolete(keep_from), *filter(is_archived_job, sizes)}
             if imageless:
                 keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job)}
             return requests.Unneeded(sorted(keys), sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))

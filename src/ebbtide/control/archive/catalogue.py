@@ -80,7 +80,7 @@ class Catalogue:
         keys = [one for one in self._blobs.keys(f"jobs/{job.entry.full_id}/") if _STOPPED.fullmatch(original(one))]
         if key not in keys:
             write_document(self._blobs, key, job)
-        self._blobs.delete([one for one in keys if _write_order(original(one)) < _write_order(key)])
+        self._blobs.delete([one for one in keys if _stop_order(original(one)) < _stop_order(key)])
 
     def with_old_log(self, job: StoredJob) -> StoredJob:
         """Takes in the job's `unread_log`, if the store has that by now."""
@@ -145,6 +145,7 @@ class Catalogue:
             return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
 
         suspended: dict[str, StoredJob] = {}
+        attempts: dict[str, int] = {}  # by full id, that of the document that has been taken
         unlisted = set(with_data) if record.accepts_loss else with_data.intersection(record.unlisted)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
             entries: dict[str, Entry] = {}
@@ -154,11 +155,14 @@ class Catalogue:
                     unlisted.discard(entry.full_id)
                 elif entry.full_id not in with_data and (entry.summary.stored_bytes or _STOPPED.fullmatch(entry.key)):
                     continue  # a deposed leader wrote it, after the job had been deleted
+                elif (attempt := _record_of(job).term) < attempts.get(entry.full_id, 0):
+                    continue  # leaders are numbered afresh after a loss, so a key's numbers alone may mislead
                 elif entry.summary.state in ENDED:
-                    entries[entry.id] = entry
+                    entries[entry.id], attempts[entry.full_id] = entry, attempt
                     suspended.pop(entry.id, None)
                 elif record.accepts_loss and stored.issuperset(_newest_manifest(job)):  # or else it has run on since
-                    suspended[entry.id] = job
+                    suspended[entry.id], attempts[entry.full_id] = job, attempt
+                    entries.pop(entry.id, None)
             record = self.update(record, list(entries.values()), ())
         known = {*hidden, *suspended}
         unlisted = {one for one in unlisted if not (plain_id(one) in known or self._entry(record.root, plain_id(one)))}
@@ -190,12 +194,19 @@ class Catalogue:
 
 
 def is_stored_job(key: str) -> bool:
-    return bool(re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) or _STOPPED.fullmatch(original(key)))
+    return is_archived_job(key) or _STOPPED.fullmatch(original(key)) is not None
+
+
+def is_archived_job(key: str) -> bool:
+    return re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) is not None
+
+
+def _record_of(job: StoredJob) -> records.JobRecord:
+    return records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
 
 
 def _newest_manifest(job: StoredJob) -> list[str]:
-    record = records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
-    return [ref.key for ref in record.checkpoints[-1:]]
+    return [ref.key for ref in _record_of(job).checkpoints[-1:]]
 
 
 def _rows_of(entry: Entry) -> dict[str, bytes]:
@@ -226,6 +237,8 @@ def _shown(view: View, rows: Iterable[Row]) -> Iterator[Row]:
 
 
 def _write_order(key: str) -> list[int]:
-    """Archiving deletes a job's earlier documents, so one that was stored at a stop is the later."""
-    kind, *numbers = key.rpartition("/")[2].split("-")
-    return [kind == "stopped", *map(int, numbers)]
+    return [int(number) for number in key.split("-")[-2:]]
+
+
+def _stop_order(key: str) -> list[int]:
+    return [int(number) for number in key.split("-")[-3:]]

@@ -37,7 +37,7 @@ from ebbtide.protocol.api import HandoffView
 from ebbtide.store.records import Leadership, SqliteSpec
 
 _COMMIT_PATIENCE_S = 10.0  # how long an API request waits for a commit; its client then tries another controller
-_STORE_JOBS_S = 3.0
+_STOPPING_S = 8.0  # for saving logs and then storing stopped jobs. A service is killed 10 s after it is told to stop
 _SAVE_LOGS_S = 5.0  # how long a stopping controller tries to save logs; agents resend lines this recent
 _GATHER_S_A_LINK = 5e-6  # the pause between batches for each link, so that a large fleet has fewer, larger ones
 _LONGEST_GATHER_S = 0.03
@@ -200,13 +200,14 @@ class LeaderTerm:
             del self._handoff_watchers[future]
 
     async def _save_logs(self, stopped_jobs: StoppedJobs) -> None:
+        deadline = time.monotonic() + _STOPPING_S
         try:
             async with asyncio.timeout(_SAVE_LOGS_S):
                 self._measure_room()
                 await self.apply(lambda _: self.core.save_logs())
                 await self.committed()
             with contextlib.suppress(TimeoutError):  # a stop must not wait long for a store that is down
-                await asyncio.wait_for(stopped_jobs.store(with_ended=True), _STORE_JOBS_S)
+                await asyncio.wait_for(stopped_jobs.store(with_ended=True), deadline - time.monotonic())
         except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 
