@@ -11,7 +11,6 @@ Status: fixed
 **Fix.** Once an ending signal has come from outside, the death of any of the rank's processes by such a signal is a crash. So that a program may still end its own helpers,
 the tracer knows every call that sends one, the signal at a parent's death, and those that the kernel sends for terminals and timers.
 
-**What remains.** `SIGKILL` does not say who sent it. So a helper that the kernel kills at its hard limit of processor time counts as killed from outside, and the job fails by name in the end.
-An untraced rank shows only the end of its first process.
+**What remains.** An untraced rank shows only the end of its first process.
 
 **Tests.** `test_a_kill_of_any_process_is_a_kill_of_the_rank` and `test_a_program_may_end_its_own_helpers_in_any_way` in `tests/programs/test_own_kills.py`.

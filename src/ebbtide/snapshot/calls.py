@@ -54,7 +54,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 def filter_for(tree: Tree) -> bytes:
     stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS, own_kills.STOPS]
-    stops += [timers.STOPS, *interrupted.stops(tree.timed_sockets)]
+    stops += [timers.STOPS, processors.LIMIT_STOPS, *interrupted.stops(tree.timed_sockets)]
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -102,7 +102,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if name == "exit_group" and tree.setup.before_process_end:
         return tree.setup.before_process_end(task.pid)
     if name in own_kills.STOPS:
-        tree.own_kills.on_call(task, name, arguments, tree.tasks, tree.host_id)
+        tree.own_kills.on_call(task, name, arguments, tree.tasks, tree.host_id, has_namespace=not tree.plain)
     if name == "prctl" and as_int(arguments[0]) == table.Prctl.SET_PDEATHSIG:
         tree.own_kills.on_death_signal(task, as_int(arguments[1]))
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
@@ -112,8 +112,10 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         return remapping.on_call(task, registers)
     if name in timers.STOPS:
         timers.on_setting(task, arguments)
+    elif seccomp.holds(processors.LIMIT_STOPS.get(name, ()), arguments):
+        task.if_it_succeeds(lambda _: processors.on_new_limit(tree))
     elif tree.restored and seccomp.holds(processors.STOPS.get(name, ()), arguments):
-        processors.on_call(tree, task, name, registers)
+        processors.on_binding(task, registers)
     paths = named_paths(tree.view, task, name, arguments)
     if any(tree.is_hidden(path.host) for path in paths):
         registers.number, registers.result = -1, -errno.ENOENT

@@ -31,6 +31,7 @@ class OwnKills:
         self._has_own = self._has_foreign = False
         self.outside_kill: int | None = None  # the status of the first process that a kill from outside has ended
         self._aimed: dict[int, set[int]] = {}  # by process, every such signal that the rank has sent it
+        self._under_way: dict[Task, tuple[Callable[[Task], bool], int]] = {}  # by sender: its receivers and signal
         self._death_signals: dict[int, tuple[int, int]] = {}  # by process: its parent, and the signal at that one's end
         self._is_signalled = False  # from outside, so a signal that ends any process later may be that one passed on
 
@@ -40,7 +41,7 @@ class OwnKills:
         return self._has_own and not self._has_foreign
 
     def on_limit(self, pid: int) -> None:
-        """The process is about to be killed for passing a limit that the rank has set."""
+        """The process is killed for passing a limit that the rank has set."""
         self._sent[pid, signal.SIGKILL] += 1
         self._aimed.setdefault(pid, set()).add(signal.SIGKILL)
 
@@ -51,6 +52,7 @@ class OwnKills:
         arguments: tuple[int, ...],
         tasks: Mapping[int, Task],
         host_id: Callable[[int], int],
+        has_namespace: bool,
     ) -> None:
         target, number = as_int(arguments[0]), as_int(arguments[_SIGNAL_AT[name]])
         if number not in _ENDING:
@@ -59,17 +61,34 @@ class OwnKills:
             target = wanted = max(int(procfs.fields(f"/proc/{task.tid}/fdinfo/{target}").get("Pid", 1)), 1)
         else:
             wanted = host_id(abs(target)) if target else os.getpgid(task.pid)
-        receivers = set()
-        for other in tasks.values():
-            with suppress(ProcessLookupError):
-                if target == -1 or wanted == (other.tid if target > 0 else os.getpgid(other.pid)):
-                    receivers.add(other.pid)
+
+        def reaches(other: Task) -> bool:
+            with suppress(OSError):  # it has ended
+                if target < -1 and has_namespace:  # the group's leader may have gone, and its host's id with it
+                    return int(other.status()["NSpgid"].split()[-1]) == -target
+                return target == -1 or wanted == (other.tid if target > 0 else os.getpgid(other.pid))
+            return False
+
+        receivers = {other.pid for other in tasks.values() if reaches(other)}
+        if target <= 0:
+            self._under_way[task] = reaches, number
+            task.at_return.append(lambda _: self._on_return(task))
         # With one of them blocked, the sender may be passing on a signal that it has taken unseen, by `sigwait`.
         blocked = int(task.status()["SigBlk"], 16)
         for pid in receivers:
             self._aimed.setdefault(pid, set()).add(number)
             if not any(blocked >> (one - 1) & 1 for one in _ENDING):
                 self._sent[pid, number] += 1
+
+    def _on_return(self, sender: Task) -> None:
+        self._under_way.pop(sender, None)
+
+    def on_birth(self, task: Task, status: Mapping[str, str]) -> None:
+        """A signal to a group also reaches the processes that the tracer had not yet met when the call began."""
+        numbers = {number for reaches, number in self._under_way.values() if reaches(task)}
+        pending = int(status["ShdPnd"], 16)
+        numbers |= {number for number in self._aimed.get(int(status["PPid"]), ()) if pending >> (number - 1) & 1}
+        self._aimed[task.pid] = numbers
 
     def on_death_signal(self, task: Task, number: int) -> None:
         """The task has asked for a signal when its parent ends."""
@@ -89,6 +108,7 @@ class OwnKills:
             self.outside_kill = self.outside_kill or status
         self._aimed.pop(pid, None)
         self._death_signals.pop(pid, None)
+        self._under_way = {sender: call for sender, call in self._under_way.items() if sender.pid != pid}
 
     def _is_death_signal(self, pid: int, number: int) -> bool:
         parent, wanted = self._death_signals.get(pid, (0, 0))

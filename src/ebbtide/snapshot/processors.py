@@ -1,10 +1,12 @@
-"""Keeps a restored rank to its worker's cores, and to the limit on processor time that it has begun to use up."""
+"""Keeps a restored rank to its worker's cores, and follows a rank's limits on processor time."""
 
 import os
 import resource
 import signal
 import threading
+import time
 from contextlib import suppress
+from functools import partial
 
 from ebbtide.snapshot import cpu_time
 from ebbtide.snapshot.ptrace import Task, as_int
@@ -17,14 +19,14 @@ _LOOK_EVERY_S = 0.2
 STOPS: dict[str, When] = {
     # The message library moves its own thread among cores that the worker allows, with a whole `cpu_set_t`.
     "sched_setaffinity": [[has_any(0, 0xFFFFFFFF)], [Test(1, [_CPU_SET_BYTES], negated=True)]],
+}
+LIMIT_STOPS: dict[str, When] = {
     "setrlimit": [[Test(0, [resource.RLIMIT_CPU])]],
     "prlimit64": [[Test(1, [resource.RLIMIT_CPU])]],
 }
 
 
-def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
-    if name != "sched_setaffinity":
-        return task.if_it_succeeds(lambda _: enforce_limits(tree))
+def on_binding(task: Task, registers: Registers) -> None:
     # OpenMP binds each new thread to one of the cores that it found at its start.
     size = min(max(as_int(registers.arguments[1]), 0), _LARGEST_SET_BYTES)
     wanted = int.from_bytes(task.read(registers.arguments[2], size), "little")
@@ -34,12 +36,27 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         task.change_arguments(registers, {1: size, 2: at})
 
 
+def on_new_limit(tree: Tree) -> None:
+    tree.stops.before_reaping_killed = partial(_blame_the_limit, tree)
+    enforce_limits(tree)
+
+
+def _blame_the_limit(tree: Tree, pid: int) -> None:
+    """Only the time that a process has used tells the kernel's SIGKILL at a hard limit from a stranger's."""
+    with suppress(OSError):  # a thread has no such clock
+        hard = resource.prlimit(pid, resource.RLIMIT_CPU)[1]
+        if 0 <= hard <= time.clock_gettime(~pid << 3):  # user and system time, as the limit counts them
+            tree.own_kills.on_limit(pid)
+
+
 def enforce_limits(tree: Tree) -> None:
     """Does as the kernel would, which counts only the time since the restore. The tracer calls it when it is woken."""
     is_needed = False
     for pid in tree.pids() if tree.restored else ():
         with suppress(OSError):  # it has just ended
             soft, hard = resource.prlimit(pid, resource.RLIMIT_CPU)
+            if hard >= 0:
+                tree.stops.before_reaping_killed = partial(_blame_the_limit, tree)
             if soft < 0 or not (earlier_ns := tree.tasks[pid].process.earlier_cpu_ns):
                 continue
             is_needed, used_s = True, 0 if tree.tasks[pid].held else (cpu_time.used_ns(pid) + earlier_ns) / 1e9

@@ -87,10 +87,22 @@ class Stops:
         self.vital = 0  # no wait outlasts the end of this process
         self.killed = False  # nor the rank's being killed
         self.living: set[int] = set()
+        self.before_reaping_killed: Callable[[int], None] | None = None  # if set, each wait costs one more call
         self._put_off: deque[tuple[int, int]] = deque()
 
+    def _take(self, flags: int) -> tuple[int, int]:
+        if not self.before_reaping_killed:
+            return os.waitpid(-1, _OWN_TRACEES | flags)
+        while coming := os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT | _OWN_TRACEES | flags):
+            if (coming.si_code, coming.si_status) == (os.CLD_KILLED, signal.SIGKILL):
+                self.before_reaping_killed(coming.si_pid)
+            with suppress(ChildProcessError):  # a kill or an exec can withdraw a stop
+                if (found := os.waitpid(coming.si_pid, _OWN_TRACEES | os.WNOHANG))[0]:
+                    return found
+        return 0, 0
+
     def _wait(self, flags: int = 0) -> tuple[int, int]:
-        tid, status = os.waitpid(-1, _OWN_TRACEES | flags)
+        tid, status = self._take(flags)
         if os.WIFSTOPPED(status):
             self.living.add(tid)
         else:

@@ -226,6 +226,8 @@ class Tracer:
         if not is_usual_clone(options.flags, options.exit_signal):
             task.refusal = task.refusal or ("", Refusal.CLONE_FLAGS)
         tree.add(task, tree.give_next_id(tid) if tree.translates_ids else procfs.inner_id(status))
+        if task.pid == tid:
+            tree.own_kills.on_birth(task, status)
         if tree.translates_ids:
             plain_ids.on_newborn(task)
         elif not tree.plain:

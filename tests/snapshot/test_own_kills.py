@@ -1,0 +1,51 @@
+"""Kills that a rank brings about without naming the victim, and that must not pass for kills from outside."""
+
+import os
+import signal
+import sys
+
+import pytest
+
+from ebbtide.snapshot.setup import Mode
+from tests.snapshot.rig import Run
+
+pytestmark = pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+
+PRELUDE = """
+import os, resource, signal, subprocess, time
+def start(script):
+    child = subprocess.Popen(script, shell=True, stdout=subprocess.PIPE, start_new_session=True)
+    child.stdout.readline()
+    return child
+"""
+FORKING_GROUP = """
+for number in [signal.SIGKILL, signal.SIGTERM] * 25:
+    child = start("for i in 1 2 3 4; do (while :; do (:); done) & done; echo; wait")
+    time.sleep(0.02)
+    os.killpg(child.pid, number)
+    child.communicate()
+"""
+GROUP_WITHOUT_ITS_LEADER = """
+(child := start("sleep 60 & echo")).wait()
+os.killpg(child.pid, signal.SIGKILL)
+child.communicate()
+"""
+LIMITED = 'assert start("ulimit -t 1; echo; while :; do :; done").wait() == -signal.SIGKILL'
+
+
+@pytest.mark.parametrize("code", [FORKING_GROUP, GROUP_WITHOUT_ITS_LEADER, LIMITED], ids=["forks", "orphans", "limit"])
+async def test_a_rank_may_end_its_own_helpers(code, mode):
+    async with Run(sys.executable, "-c", PRELUDE + code, mode=mode) as run:
+        await run.finish()
+        assert run.rank.outside_kill is None
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM])
+async def test_neither_a_limit_nor_an_earlier_signal_to_the_group_excuses_a_kill_from_outside(number, mode):
+    script = "ulimit -t 50; trap : TERM; kill 0; sh -c 'echo $$ ready; exec sleep 60'; exit 0"
+    async with Run("/usr/bin/setsid", "-w", "sh", "-c", script, mode=mode) as run:
+        await run.until_printed()
+        (sleeper,) = (pid for pid in run.rank.pids() if run.rank.inner_id(pid) == int(run.output.split()[0]))
+        os.kill(sleeper, number)
+        await run.finish()
+        assert run.rank.outside_kill == -number
