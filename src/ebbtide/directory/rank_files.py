@@ -155,7 +155,8 @@ class RankFiles:
             check_result(path, result)
 
         size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
-        return end if afters or self.room.is_tight(size) else None
+        is_tight = self.room.is_tight(size)  # it also has the quota tried before the next save
+        return end if afters or is_tight else None
 
     def _settle_names(self, event: FileEvent, noter: Noter) -> None:
         """Gives the rank another's folder or link, if its call would tell. Blocks, so the lock must be free."""
