@@ -10,6 +10,7 @@ Status: fixed
 
 **Fix.** Once an ending signal has come from outside, the death of any of the rank's processes by such a signal is a crash. So that a program may still end its own helpers,
 the tracer knows every call that sends one, the signal at a parent's death, and those that the kernel sends for terminals and timers.
+The first version missed the kills at the end of a parent thread, and of a nested namespace.
 
 **What remains.** An untraced rank shows only the end of its first process.
 

@@ -12,6 +12,6 @@ Status: fixed
 | One unreadable object of a shared pack kept new jobs from saving. | Its error passed for an outage. | The job writes a pack of its own. | `tests/store/test_mapped_files.py` |
 | A key such as `reports//march.csv` in the bucket made listings fail. | An empty listing is proved by listing on, and obstore rejects a page with such a key. | That rejection shows a real listing, and the mark shows whose. | `tests/store/test_marks.py` |
 | With no controller, a job that waited for the store at its end lost its machines. | It renewed leases only within a round. | It renews them for 300 s while it stores its end. | `tests/sim/test_scenarios.py` |
-| A job whose libraries never fitted the store ran to its end, and lost all its work. | Its result waited for images that it does not need. | With no checkpoint and a full store, it stores only its states, files and result. A lone job whose state alone cannot fit waits in the queue. | `tests/runtime/test_ending.py` |
+| A job whose libraries never fitted the store ran to its end, and lost all its work. | Its result waited for images that it does not need. | With no checkpoint and a full store, it stores only its states, files and result. | `tests/runtime/test_ending.py` |
 
 **Cost.** A program that hangs outside MPI is now saved in its hang, so a rollback for `stall_s` goes back to there.

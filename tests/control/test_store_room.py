@@ -55,15 +55,8 @@ def test_of_jobs_that_start_together_one_that_does_not_fit_waits_for_room(world:
     world.until(lambda: world.status(jobs[2]).saved)
 
 
-def test_a_job_that_is_alone_runs_if_one_checkpoint_fits(world: World, monkeypatch):
+def test_a_job_that_is_alone_runs_however_large_it_is(world: World, monkeypatch):
     assert states(world, burst(world, monkeypatch, free_mib=150, count=1)) == ["running"]
-
-
-def test_a_job_that_is_alone_waits_if_not_even_one_checkpoint_fits(world: World, monkeypatch):
-    (job,) = burst(world, monkeypatch, free_mib=70, count=1)
-    assert world.status(job).state == "queued" and "which has room for" in world.status(job).reason
-    read_space(world, 150)
-    world.until(lambda: world.status(job).saved)
 
 
 def test_resume_starts_a_job_that_waits_for_room(world: World, monkeypatch):

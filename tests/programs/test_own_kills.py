@@ -74,6 +74,7 @@ def test_a_kill_of_any_process_is_a_kill_of_the_rank(tmp_path, case):
 
 ENDS_ITS_HELPERS = """
 import ctypes, os, pty, signal, subprocess, time
+from concurrent.futures import ThreadPoolExecutor
 libc = ctypes.CDLL(None)
 def blocked(pid):
     signal.pthread_sigmask(signal.SIG_BLOCK, [15]); os.kill(pid, 9); signal.pthread_sigmask(signal.SIG_UNBLOCK, [15])
@@ -99,7 +100,16 @@ if not os.fork():
     if not os.fork():
         libc.prctl(1, 9); os.write(sets, b"x"); time.sleep(100)  # PR_SET_PDEATHSIG
     os.read(is_set, 1); os._exit(0)
-os.close(held); os.read(ended, 1); os.system("true")
+os.close(held); os.read(ended, 1)
+
+leader = subprocess.Popen("sleep 100 &", shell=True, start_new_session=True, stdout=subprocess.PIPE)
+leader.wait(); os.killpg(leader.pid, 9); leader.stdout.read()
+
+with ThreadPoolExecutor() as pool:
+    started = pool.submit(subprocess.Popen, ["sleep", "100"], preexec_fn=lambda: libc.prctl(1, 9))
+assert started.result().wait() == -9
+
+subprocess.run(["unshare", "-Urpf", "sh", "-c", "sleep 100 & sleep 0.2"]); os.system("true")
 """
 
 

@@ -11,6 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 
+from ebbtide.base import linux
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When
@@ -32,7 +33,8 @@ class OwnKills:
         self.outside_kill: int | None = None  # the status of the first process that a kill from outside has ended
         self._aimed: dict[int, set[int]] = {}  # by process, every such signal that the rank has sent it
         self._under_way: dict[Task, tuple[Callable[[Task], bool], int]] = {}  # by sender: its receivers and signal
-        self._death_signals: dict[int, tuple[int, int]] = {}  # by process: its parent, and the signal at that one's end
+        self._death_signals: dict[int, tuple[int, list[int]]] = {}  # by process: the signal, and its parent's threads
+        self._inits: dict[int, int] = {}  # by process, the first of its nested namespace, whose end kills the others
         self._is_signalled = False  # from outside, so a signal that ends any process later may be that one passed on
 
     @property
@@ -64,6 +66,8 @@ class OwnKills:
 
         def reaches(other: Task) -> bool:
             with suppress(OSError):  # it has ended
+                if target > 0 and task.pid in self._inits and name != "pidfd_send_signal":
+                    return procfs.inner_id(other.status()) == target
                 if target < -1 and has_namespace:  # the group's leader may have gone, and its host's id with it
                     return int(other.status()["NSpgid"].split()[-1]) == -target
                 return target == -1 or wanted == (other.tid if target > 0 else os.getpgid(other.pid))
@@ -89,11 +93,13 @@ class OwnKills:
         pending = int(status["ShdPnd"], 16)
         numbers |= {number for number in self._aimed.get(int(status["PPid"]), ()) if pending >> (number - 1) & 1}
         self._aimed[task.pid] = numbers
+        if init := task.pid if status["NSpid"].split()[-1] == "1" else self._inits.get(int(status["PPid"])):
+            self._inits[task.pid] = init
 
     def on_death_signal(self, task: Task, number: int) -> None:
         """The task has asked for a signal when its parent ends."""
         if number in _ENDING:
-            self._death_signals[task.pid] = int(task.status()["PPid"]), number
+            self._death_signals[task.pid] = number, linux.threads(int(task.status()["PPid"]))
 
     def on_signal(self, task: Task, number: int, has_namespace: bool) -> None:
         """The kernel sends such signals for the rank's own terminals and timers. It gives a stranger the id 0."""
@@ -108,14 +114,16 @@ class OwnKills:
             self.outside_kill = self.outside_kill or status
         self._aimed.pop(pid, None)
         self._death_signals.pop(pid, None)
+        self._inits.pop(pid, None)
         self._under_way = {sender: call for sender, call in self._under_way.items() if sender.pid != pid}
 
     def _is_death_signal(self, pid: int, number: int) -> bool:
-        parent, wanted = self._death_signals.get(pid, (0, 0))
-        try:
-            return number == wanted and procfs.fields(f"/proc/{parent}/status")["State"].startswith(("Z", "X"))
-        except OSError:
-            return True
+        """Whether the kernel has sent it for the end of a parent thread or a namespace. An ending task has no `exe`."""
+        wanted, parents = self._death_signals.get(pid, (0, []))
+        causes = parents if number == wanted else []
+        if number == signal.SIGKILL and self._inits.get(pid, pid) != pid:
+            causes = [*causes, self._inits[pid]]
+        return not all(os.path.exists(f"/proc/{tid}/exe") for tid in causes)
 
     def _on_arrival(self, pid: int, number: int, is_from_within: bool) -> None:
         is_own = is_from_within or number in self._aimed.get(pid, ()) or self._is_death_signal(pid, number)

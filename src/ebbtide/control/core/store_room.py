@@ -46,16 +46,14 @@ class StoreRoom:
                 self._judge(now, job)
 
     def _judge(self, now: float, job: Job) -> None:
-        """If no other job is owed any room, this one can harm only itself, and needs room only to save once."""
+        """A job goes ahead if no other is owed any room, since it can then harm only itself."""
         for_others = self._owed_bytes - self._counted.get(job.full_id, 0)
         needs, left = _owed_bytes(job), self._room_bytes - for_others
-        can_save = bool(job.record.checkpoints) or job.checkpoint_bytes <= max(left, 0)
-        if needs <= left or (can_save and not for_others):
+        if needs <= left or not for_others:
             allocation.wait_for_room(job, now, None)
         elif allocation.may_wait_for_room(job, now):
             what = f"it needs {size_text(needs)} of" if needs else "it waits for room in"
-            leaves = "where other jobs leave" if for_others else "which has room for"
-            reason = f"{what} the checkpoint store, {leaves} {size_text(int(max(left, 0)))}"
+            reason = f"{what} the checkpoint store, where other jobs leave {size_text(int(max(left, 0)))}"
             allocation.wait_for_room(
                 job, now, f"{reason}; `ebbtide delete` makes room, and `ebbtide resume` starts it anyway"
             )
