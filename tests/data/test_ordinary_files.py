@@ -3,6 +3,8 @@
 import contextlib
 from pathlib import Path
 
+import pytest
+
 from tests.data import ordinary_files
 from tests.data.rig import KILL, SUSPEND, complete, preamble
 from tests.data.test_drawn_operations import play_plainly
@@ -40,4 +42,12 @@ def test_habits_in_the_working_directory_and_the_temporary_folder(in_mode, mode,
 
 
 def test_habits_elsewhere(in_mode, mode, tmp_path):
-    assert differences(in_mode, mode, tmp_path, ELSEWHERE, [4, 1, SUSPEND, 3, KILL]) == {}
+    chosen = [name for name in ELSEWHERE if name != "DrawnMapElsewhere"]
+    assert differences(in_mode, mode, tmp_path, chosen, [4, 1, SUSPEND, 3, KILL]) == {}
+
+
+@pytest.mark.parametrize("mode", ["private"], indirect=True)
+def test_a_map_elsewhere_follows_moves_and_a_suspension_but_a_rollback_stops_the_job(in_mode, mode, tmp_path):
+    assert differences(in_mode, mode, tmp_path, ["DrawnMapElsewhere"], [4, 1, SUSPEND, 3]) == {}
+    with pytest.raises(AssertionError, match=r"the job needs '.*/sums'.* put '.*/sums\.j\w+' in its place"):
+        differences(in_mode, mode, tmp_path / "killed", ["DrawnMapElsewhere"], [KILL])

@@ -11,7 +11,7 @@ import pytest
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
-from ebbtide.store.blobs import BlobsError
+from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
 from ebbtide.store.removed_files import removed_to_fetch
 from tests.directory.rig import APPEND, Job, contents
@@ -66,6 +66,17 @@ def test_the_store_keeps_no_file_that_the_job_has_made_or_whose_removal_is_saved
     assert job.store.blobs.keys("jobs/job/removed-contents/")
     job.save()
     assert not job.store.blobs.keys("jobs/job/removed-contents/") + job.store.blobs.keys("jobs/job/removed/")
+
+
+def test_a_file_that_does_not_fit_in_the_store_can_be_removed_and_comes_back(tmp_path, home, monkeypatch):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    job = Job(tmp_path)
+    monkeypatch.setattr("ebbtide.directory.notices.keep_removed", refuse)
+    job.ranks[0].remove(home / "data")
+    job.restart()
+    assert (home / "data").read_bytes() == b"monday"
 
 
 def test_no_file_is_made_up_on_a_host_that_lacks_it(tmp_path, home):

@@ -175,51 +175,53 @@ def test_a_lock_to_read_counts_for_as_long_as_it_is_held(job, is_held):
     assert bool(job.clash()) == is_held
 
 
+def anew(calls, data):
+    calls.write("scratch", data)
+
+
 def by_a_rename(calls, data):
     calls.write(draft := f"draft-{calls.files.rank}", data)
     calls.rename(draft, "scratch")
-    calls.read("scratch")
 
 
-def under_a_lock(calls):
+def under_a_lock(calls, data):
     calls.files.before(Lock(f"{calls.cwd}/input", exclusive=True))
-    calls.write("scratch", b"a")
-    calls.read("scratch")
+    calls.write("scratch", data)
 
 
-def as_a_counter(calls):
+def as_a_counter(calls, data):
     calls.append("scratch", b"")
-    for _ in range(2):
-        calls.write("scratch", calls.read("scratch") + b"1")
+    calls.write("scratch", calls.read("scratch") + data)
 
 
-AFTER_THE_SWITCH = {
-    "under a lock": (False, under_a_lock),
-    "as a counter": (False, as_a_counter),
-    "written anew": (True, lambda calls: (calls.write("scratch", b"a"), calls.read("scratch"))),
-    "by one descriptor": (True, lambda calls: calls.write("scratch", b"a", os.O_RDWR | os.O_CREAT | os.O_TRUNC)),
-    "read by one": (True, lambda calls: (calls.write("scratch", b"a"), calls.files.rank or calls.read("scratch"))),
-    "renamed": (True, lambda calls: by_a_rename(calls, b"%d" % calls.files.rank)),
-    "renamed and alike": (False, lambda calls: by_a_rename(calls, b"a")),
-    "never read": (False, lambda calls: calls.write("scratch", b"a")),
-}
-
-
-@pytest.mark.parametrize("habit", AFTER_THE_SWITCH)
-def test_ranks_that_have_come_to_share_a_directory_cannot_race_for_a_scratch_name(job, habit):
-    races, use = AFTER_THE_SWITCH[habit]
+@pytest.mark.parametrize("write", [anew, by_a_rename, under_a_lock, as_a_counter])
+@pytest.mark.parametrize("are_alike", [False, True])
+def test_ranks_that_have_come_to_share_a_directory_cannot_race_for_a_scratch_name(job, write, are_alike):
     job.restart(shares_files=True)
-    for rank in 0, 1, 0, 1:  # one in each iteration
-        job.step(lambda: 0)
-        use(job.ranks[rank])
+    job.step(lambda: 0)
+    for rank, calls in job.ranks.items():  # in turn
+        write(calls, b"%d" % rank)
+        calls.read("scratch")
     job.move(1)
     assert job.clash() is None
     job.step(lambda: 0)
-    for calls in job.ranks.values():
-        use(calls)
+    for rank, calls in job.ranks.items():
+        write(calls, b"alike" if are_alike else b"%d" % rank)
+    job.ranks[0].read("scratch")
     job.save()
     clash = find_clash(tree.uses for tree in job.kept[-1].trees)
+    races = write in (anew, by_a_rename) and not are_alike
     assert bool(clash and "'scratch'" in clash.cause and not clash.is_curable) == races
+
+
+def test_nor_can_one_empty_the_scratch_file_that_another_is_reading(job):
+    job.restart(shares_files=True)
+    job.step(lambda: 0)
+    anew(job.ranks[0], b"alike")
+    job.ranks[0].read("scratch")
+    with Path(job.ranks[0].cwd, "scratch").open():
+        anew(job.ranks[1], b"alike")
+    assert "reads 'scratch' back" in job.clash()
 
 
 def test_a_folder_that_no_rank_has_made_is_not_taken_for_granted(job):

@@ -5,6 +5,7 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     there.<digest of a path>   says that the job's last call on the name has left something there
     gone.<digest of a path>    says that some call may have removed the name
+    turn.<digest of a path>    which rank has used a scratch file last; see `Noter.watch_scratch`
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
     file.<inode>               the file's size, mode and time, which is all that an append needs
@@ -163,6 +164,9 @@ class Journal:
                 os.link(path, link := f"{self._records}/link.{was.inode}", follow_symlinks=False)
         self._publish(record, msgspec.msgpack.encode(was))
         return link
+
+    def turn_of(self, path: str) -> Path:
+        return Path(self._records, _name_record(self.relative(path), "turn"))
 
     def check_name(self, path: str, may_go: bool) -> None:
         """Raises if the job has made the name in this interval, and something else has removed it."""

@@ -12,6 +12,7 @@ A new attempt waits until all leases have run out, so a host that wakes from a p
 """
 
 import os
+import sys
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -19,7 +20,7 @@ from functools import partial
 
 from ebbtide.directory.errors import Fenced
 from ebbtide.directory.putting_back import access_of
-from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.blobs import Blobs, BlobsError, StoreFullError
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.notices import give_notice, has_notices, noticed
 from ebbtide.store.removed_files import Point, RemovedFile, drop_removed, keep_removed, removed_since
@@ -83,7 +84,14 @@ class Notices:
                 nonce = keep_removed(self._blobs, self.job, (self.attempt, interval), removed, contents)
                 self._removed[nonce] = interval, state.path
 
-        _insist(upload)
+        def upload_if_it_fits() -> None:
+            try:
+                upload()
+            except StoreFullError:
+                name = os.fsdecode(state.path)
+                print(f"ebbtide: the store has no room to keep {name!r}, which the job removes", file=sys.stderr)
+
+        _insist(upload_if_it_fits)
 
     def removed_here(self, interval: int) -> list[str]:
         """The paths that this worker has kept from that interval on."""

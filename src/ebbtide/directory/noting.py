@@ -17,6 +17,7 @@ from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MARKS, MODULE_MARK, 
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
+from ebbtide.store.trees import PIECE_BYTES
 
 CONSTRUCTING = -2  # in place of an iteration. `setup` is -1, and begins once every rank has built the job.
 _MOST_QUESTIONS = 8  # about one missing name, since a job may look for a file such as STOP in every step
@@ -33,6 +34,7 @@ class _Recent:
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
     has_written: bool = False
+    written: bytes | None = None  # all of a small scratch file, if it has been written from start to end
     is_hdf5: bool = False  # HDF5 has written it anew, so no read, hole or lock is meant for another rank
 
 
@@ -273,14 +275,49 @@ class Noter:
         if path in self._looks and not recent.was_there and path not in self._made_for_want:
             self._made_for_want.add(path)
             return
-        files, checksums = self.uses.scratch.setdefault(self.iteration, {}), _checksums(draft) if draft else None
-        file = files.setdefault(self._relative(path), Scratch(checksums=checksums, locks=set(self._locks)))
-        if file.checksums != checksums:
-            file.checksums = None
+        files = self.uses.scratch.setdefault(self.iteration, {})
+        file = files.setdefault(self._relative(path), Scratch(locks=set(self._locks)))
+        file.checksums, recent.written = (_checksums(draft), None) if draft else (b"", b"")
+
+    def _scratch_of(self, path: str) -> Scratch | None:
+        return self.uses.scratch.get(self.iteration, {}).get(self._relative(path))
 
     def _note_read_back(self, path: str) -> None:
-        if file := self.uses.scratch.get(self.iteration, {}).get(self._relative(path)):
+        if file := self._scratch_of(path):
             file.is_read_back = True
+
+    def watch_scratch(self, path: str, event: FileEvent, turn_of: Callable[[str], Path]) -> Callable[[], None] | None:
+        """Finds out whether ranks really meet in a scratch file. Returns what to call once the rank's call has run.
+
+        `turn_of` gives a file that all ranks see, in which each says that it is about to write or read that path.
+        """
+        if not (file := self._scratch_of(path)) or not (recent := self._recent_of(path)).is_own:
+            return None
+        if isinstance(event, Write) and not (event.cuts and not event.start):
+            written, recent.written = recent.written, None
+            if written is not None and event.data and len(written) == event.start and event.end <= PIECE_BYTES:
+                with suppress(OSError):
+                    recent.written = None if recent.is_updating else written + b"".join(event.data())
+            file.checksums = recent.written and checksum_of(recent.written)
+        reads, empties = isinstance(event, Read) and event.opened, isinstance(event, Open) and event.flags & os.O_TRUNC
+        if not (reads or empties or isinstance(event, Rename)):
+            return None
+        own, was_open = (b"r" if reads else b"w") + b"%8d" % self.uses.rank, bool(empties) and is_open(path)
+        with open(os.open(turn := turn_of(path), os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0) as shared:
+            before = shared.read() or own
+            os.pwrite(shared.fileno(), own, 0)
+
+        def check() -> None:
+            turns = [turn.read_bytes(), *([before] if reads or was_open else [])]
+            others = {one[:1] for one in turns if one[1:] != own[1:]}
+            if reads:
+                file.is_spoiled |= bool(others) and (file.checksums is None or file.checksums != _checksums(path))
+            else:
+                file.has_met_writer |= bool(others)
+                file.is_spoiled |= bool(empties) and b"r" in others
+
+        check()
+        return check
 
     def _note_if_pipe(self, path: str) -> None:
         """The rank may wait there for ever, for another that has a pipe of its own by that name."""

@@ -124,7 +124,11 @@ class RankFiles:
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
                 self.noter.before(event)
-            return self._ending(path, path, event, self._keep(event)) if isinstance(event, Change) else None
+            check = self.noter and self.noter.watch_scratch(path, event, self.journal.turn_of)
+            afters: list[After] = [lambda _: check()] if check else []
+            if isinstance(event, Change):
+                return self._ending(path, path, event, afters + self._keep(event))
+            return self._ending(path, path, event, afters) if afters else None
 
     def _before_elsewhere(self, path: str, event: FileEvent) -> Callable[[int], int | None] | None:
         elsewhere = self.elsewhere
@@ -145,7 +149,7 @@ class RankFiles:
             elsewhere.check_lease()
         return ending
 
-    def _ending(self, path: str, journal: str | Path, event: Change, afters: list[After]) -> After | None:
+    def _ending(self, path: str, journal: str | Path, event: FileEvent, afters: list[After]) -> After | None:
         """`journal` is named if the disk that holds the records is full."""
 
         def end(result: int) -> None:

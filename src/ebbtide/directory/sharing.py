@@ -70,7 +70,9 @@ class Scratch(Struct, array_like=True):
     """In one iteration, a rank has written a name anew in a shared directory."""
 
     is_read_back: bool = False  # with no message received in between
-    checksums: bytes | None = None  # if the file came whole, by a rename
+    checksums: bytes | None = None  # of what it wrote, if that is known
+    has_met_writer: bool = False  # it emptied the file while another rank may have been writing it
+    is_spoiled: bool = False  # or reading it back; or it has itself opened another's version to read
     locks: set[bytes] = set()  # taken earlier in the iteration; ranks that all take one lock may be taking turns
 
 
@@ -144,8 +146,9 @@ def _race_for_scratch(ranks: list[Uses]) -> str | None:
     for (_, path), found in sorted(writers.items()):
         contents = {file.checksums for _, file in found}
         readers = [uses for uses, file in found if file.is_read_back]
+        is_mixed = any(file.has_met_writer for _, file in found) and (None in contents or len(contents) > 1)
         take_turns = set.intersection(*(file.locks for _, file in found))
-        if found[1:] and readers and not take_turns and (None in contents or len(contents) > 1):
+        if found[1:] and readers and not take_turns and (is_mixed or any(file.is_spoiled for _, file in found)):
             other = next(uses.rank for uses, _ in found if uses is not readers[0])
             return (
                 f"rank {readers[0].rank} reads {readers[0].shown(path)} back while rank {other} writes it anew, and "
