@@ -6,9 +6,11 @@ import sys
 
 import pytest
 
+from ebbtide import JobError
 from ebbtide.protocol import api
 from tests.conftest import eventually, quick_cluster
-from tests.launcher.rig import BIN
+from tests.launcher.rig import BIN, program_spec, run
+from tests.small_disk import SmallDisk, may_mount
 
 PATIENCE_S = 120
 PROGRAM = """
@@ -75,3 +77,19 @@ def test_a_program_that_has_failed_resumes_from_its_last_checkpoint(tmp_path):
         for job in jobs:
             assert (client.job(job).state, client.job(job).exit_status) == ("completed", 0)
             assert notes(job, "resumed") == failed[job].replace("fail", "succeed")
+
+
+STORES_INTO_A_MAP = """
+import mmap, sys
+file = open(sys.argv[1], "w+b")
+file.truncate(8 << 20)
+mmap.mmap(file.fileno(), 0)[:] = b"x" * (8 << 20)
+"""
+
+
+@may_mount
+def test_a_full_disk_under_a_mapped_file_is_named(tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 2)
+    (case := tmp_path / "case").mkdir()
+    with pytest.raises(JobError, match="film is full"):
+        run(program_spec([sys.executable, "-c", STORES_INTO_A_MAP, str(disk.folder / "film")], 1), case)
