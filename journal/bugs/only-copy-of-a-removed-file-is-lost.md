@@ -1,6 +1,6 @@
 # A rollback or a failure lost the only copy of a file that the job had removed
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). A job packed a file, the producer made a new one of that name, and the rollback removed the packed copy.
 Another job moved a file into its directory and failed, and the file was nowhere.
@@ -10,4 +10,6 @@ Another job moved a file into its directory and failed, and the file was nowhere
 **Fix.** Before a rank removes a file that the job has not made, its worker stores it (`store/removed_files.py`), until the removal is saved.
 The next attempt puts it back, or beside its name if that is taken. Meanwhile `result --files` fetches it, and the job's error says so if the worker that fails has removed it.
 
-**Test.** `tests/directory/test_others_data.py`.
+**Left.** A file that does not fit in the store is only in the journal, and the job's log says so. Waiting for room hung a job that deleted files to make some.
+
+**Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.

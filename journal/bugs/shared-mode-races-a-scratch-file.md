@@ -6,7 +6,9 @@ Status: fixed
 
 **Cause.** Nothing watched the ranks after the switch.
 
-**Fix.** They are still watched. If two write one name anew in one iteration, and one reads it back before it has received a message, the job fails and names the file.
-Files that come whole by a rename, with equal contents, are no race. Comparing only each rank's first and last iteration was rejected, since it stops ranks that take turns.
+**Fix.** They are still watched. A rank that writes a name anew, or reads it straight back, says so in a file of the journal. If it then opens another's version,
+or empties a file that another is using, the job fails and names the file. Ranks that take one lock, map the file, or have read the old one take it for a common file.
+
+A first version failed every job in which two ranks wrote one name in an iteration and one read it back. That stopped right jobs, whose ranks took turns or wrote the same bytes.
 
 **Test.** `tests/directory/test_private_mode.py`.

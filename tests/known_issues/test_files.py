@@ -8,6 +8,7 @@ import pytest
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.store.blobs import StoreFullError
 from tests.directory.rig import Job
 from tests.directory.second_writer import FOREIGN, write
 
@@ -95,3 +96,17 @@ def test_a_program_may_list_a_folder_before_another_rank_makes_a_name_there(tmp_
     job.ranks[1].list()
     job.ranks[0].mkdir("postProcessing")
     assert job.clash() is None
+
+
+@known("only the machine's own journal has a removed file that does not fit in the store")
+def test_a_removed_file_survives_a_full_store_and_the_loss_of_its_machine(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    (survey := tmp_path / "survey").write_text("the only copy")
+    job = Job(tmp_path, "private", has_shared=False)
+    monkeypatch.setattr("ebbtide.directory.notices.keep_removed", refuse)
+    job.ranks[0].remove(survey)
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    assert survey.exists()
