@@ -139,8 +139,8 @@ def _has_run_to_its_end(status):
 class Disturber:
     """Takes one job through a checkpoint, a killed worker, a shrink, a suspension and a growth, with work between."""
 
-    def __init__(self, client, trial, meanwhile):
-        self._client, self._trial, self._meanwhile = client, trial, meanwhile
+    def __init__(self, client, trial, meanwhile, kills=True):
+        self._client, self._trial, self._meanwhile, self._kills = client, trial, meanwhile, kills
         self._gates, self._workers = trial.top / "gates", min(3, len(trial.seats))
 
     def run(self):
@@ -167,9 +167,10 @@ class Disturber:
         self._work(1)
         self._await("a checkpoint", lambda status: status.saved is not None)
         self._work(2)
-        attempt = client.job(job).term
-        os.kill(max(task.pid for task in client.seats(job) if task.role == "worker" and task.pid), signal.SIGKILL)
-        self._await("a rollback", lambda status: status.term > attempt)
+        if self._kills:
+            attempt = client.job(job).term
+            os.kill(max(task.pid for task in client.seats(job) if task.role == "worker" and task.pid), signal.SIGKILL)
+            self._await("a rollback", lambda status: status.term > attempt)
         self._work(3)
         self._resize(1)
         self._work(4)

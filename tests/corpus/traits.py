@@ -13,6 +13,9 @@ WRITE_ELSEWHERE = [
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
     *("*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
 ]
+# They change a file outside the job's directory through a map. Nothing shows who made that change, so no rollback can
+# undo it, and they may stop at any site.
+MAP_ELSEWHERE = ["*-kept_map-elsewhere", "*-MappedTally"]
 # What differs between any two runs, since it comes from the clock, from chance or from a path.
 VARIES = {
     "*-PrintByClock": ["stdout 0"],
@@ -44,7 +47,7 @@ def listed(name, table):
 
 
 def may_stop(name, site):
-    return site == "private" and has(name, SHARE_FILES + WRITE_ELSEWHERE)
+    return has(name, MAP_ELSEWHERE) or (site == "private" and has(name, SHARE_FILES + WRITE_ELSEWHERE))
 
 
 def group_of(name, site):
