@@ -1,0 +1,13 @@
+# `ebbtide.run` refuses an object whose own pickling empties a public memo
+
+Status: open
+
+**Found by** an independent tester (a model), who tried the fix of [run-drops-globals-seeds-and-maps](run-drops-globals-seeds-and-maps.md).
+
+**How it shows.** A global's `__getstate__` empties `self.memo`, and the script has used that global before the run. The run is refused, since pickling "loses its attribute memo". Before that fix it gave the right answer.
+
+**Cause.** A rank checks that each of the user's objects has arrived with its public attributes. Nothing tells a memo from a setting, whose loss would give a wrong answer.
+
+**To avoid it,** begin the memo's name with an underscore.
+
+**Test.** `tests/known_issues/test_run.py`.
