@@ -51,9 +51,12 @@ def test_it_fails_by_name_with_no_machine_and_keeps_both_checkpoints(world, monk
     job = suspended_with(world, monkeypatch, unfit := {30, 31})
     assert fail_restores(world, job, unfit) == [31, 31, 31, 30, 30, 30]
     assert "table.bin" in world.status(job).error and not world.tasks(job)
-    unfit.remove(31)
     world.commands.resume(world.now, world.key(), job)
-    assert fail_restores(world, job, unfit) == [30, 30, 30, 31]
+    assert fail_restores(world, job, unfit) == [30] * 6  # its files elsewhere have gone back to that one
+    assert [ref.iteration for ref in world.core.jobs[job].work.restorable] == [31, 30]
+    unfit.clear()
+    world.commands.resume(world.now, world.key(), job)
+    assert fail_restores(world, job, unfit) == [30]
     world.until(lambda: world.status(job).saved == 35)
 
 

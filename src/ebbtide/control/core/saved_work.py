@@ -106,19 +106,16 @@ class SavedWork:
             record.unrestored = None
 
     def turn_to_other(self, output: bytes) -> CheckpointRef | None:
-        """The resume point cannot be restored. Makes the job's other checkpoint its resume point, if it has one.
+        """The resume point cannot be restored. Makes the job's older checkpoint its resume point, if it has one.
 
-        That is the older one; or else the newer, if the job has been resumed since it turned from that.
+        The job never turns forward again, since a try of the older one takes its files elsewhere back to that.
         """
         record = self._record
-        if len(record.checkpoints) > 1:
-            newest = record.checkpoints.pop()
-            record.unrestored = record.unrestored or newest
-            self.keep_output(newest.iteration, output)
-        elif record.unrestored:
-            record.checkpoints, record.unrestored = [*record.checkpoints, record.unrestored], None
-        else:
+        if len(record.checkpoints) < 2:
             return None
+        newest = record.checkpoints.pop()
+        record.unrestored = record.unrestored or newest
+        self.keep_output(newest.iteration, output)
         record.copy = None
         return self.resume_point
 
