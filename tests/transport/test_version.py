@@ -17,18 +17,21 @@ SHAPES = {
     5: "ef01870c7e425306",
     6: "c373d90a6e00a2a1",
     7: "99747be0151c5a1a",
+    8: "23f56e604b2bf8d0",
 }
 
 
-def shape(kind):
+def shape(kind, within=()):
     """What decides how a type is encoded, and nothing that varies between runs or releases of msgspec."""
     if fields := getattr(kind, "fields", None):
-        parts = [(field.encode_name, field.required, field.default, shape(field.type)) for field in fields]
+        if kind.cls in within:
+            return within.index(kind.cls)
+        parts = [(one.encode_name, one.required, one.default, shape(one.type, (*within, kind.cls))) for one in fields]
         return [getattr(kind, "tag", None), getattr(kind, "array_like", None), parts]
     inner = list(getattr(kind, "item_types", ()))
     inner += [getattr(kind, name) for name in ("item_type", "key_type", "value_type") if hasattr(kind, name)]
-    choices = sorted(map(shape, getattr(kind, "types", ())), key=repr)
-    return [type(kind).__name__, getattr(kind, "values", None), choices, list(map(shape, inner))]
+    choices = sorted((shape(one, within) for one in getattr(kind, "types", ())), key=repr)
+    return [type(kind).__name__, getattr(kind, "values", None), choices, [shape(one, within) for one in inner]]
 
 
 def test_a_change_to_any_message_comes_with_a_new_version():
