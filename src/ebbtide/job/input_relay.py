@@ -3,6 +3,7 @@
 They find it among their ancestors. An address in the environment would go stale in a copy that moves with its block.
 """
 
+import errno
 import os
 import socket
 import struct
@@ -17,7 +18,7 @@ from ebbtide.base import linux
 from ebbtide.job.api import JobError
 
 SERVED_AT_TIMES = "EBBTIDE_INPUTS_IN_HOOKS"  # the process id of a rank, whose children wait for its next hook
-_RETRY_S, _POLL_S = 0.1, 0.002
+_RETRY_S, _POLL_S, _FORKED_S = 0.1, 0.002, 30.0
 _CREDENTIALS = struct.Struct("iII")  # C's `struct ucred`
 
 
@@ -32,10 +33,22 @@ def _close_listeners() -> None:
 os.register_at_fork(after_in_child=_close_listeners)  # or a child would keep the address in use
 
 
+def _listen() -> socket.socket:
+    """A child that was just forked holds the last hook's listener, and so its address, until it first gets a core."""
+    deadline = time.monotonic() + _FORKED_S
+    while True:
+        try:
+            return socket.create_server(_address(os.getpid()), family=socket.AF_UNIX)
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE or time.monotonic() > deadline:
+                raise
+        time.sleep(_POLL_S)
+
+
 @contextmanager
 def serving(answer: Callable[..., Any]) -> Iterator[None]:
     """Meanwhile, `ask` in any process that this one has started calls `answer` here, on a thread of its own."""
-    _listeners.add(listener := socket.create_server(_address(os.getpid()), family=socket.AF_UNIX))
+    _listeners.add(listener := _listen())
 
     replying: set[threading.Thread] = set()
 

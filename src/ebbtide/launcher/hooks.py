@@ -77,7 +77,7 @@ class Hooks:
 
     def load(self, folder: str) -> None:
         self._settings.shared_arrays.mkdir(exist_ok=True)
-        self._end.start(self._settings.spec, folder, str(self._settings.shared_arrays))
+        self._end.start(self._settings.spec, folder, str(self._settings.shared_arrays), self._settings.has_inputs)
         self._send()
 
     def adopt(self, copy: interface.RankCopy, is_inherited: bool) -> None:

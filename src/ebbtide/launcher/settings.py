@@ -43,3 +43,4 @@ class Settings:
     retry: Retry
     read_streamed_input: Callable[[int], bytes | None]  # see `store/streamed_input.py`; called on a thread
     open_input: Callable[[ReadInput], Opened]  # called on a thread
+    has_inputs: bool = False

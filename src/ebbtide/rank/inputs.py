@@ -43,7 +43,7 @@ class InputsFromWorker:
 
 
 class RelayedInputs:
-    """Becomes the process's `Source`. Once the job has an input, its child processes can read inputs during hooks.
+    """Becomes the process's `Source`. If the job has an input, its child processes can read inputs during hooks.
 
     The relay rests at boundaries, since a rank that holds a listening socket cannot be saved. They then wait.
     """
@@ -53,15 +53,15 @@ class RelayedInputs:
         self._is_needed = False
         self._relay = ExitStack()
 
-    def use(self, source: Source) -> None:
+    def use(self, source: Source, has_inputs: bool) -> None:
         self._source = source
         use_source(self, relayed=False)
-        os.environ[input_relay.SERVED_AT_TIMES] = str(os.getpid())
-        self._relay.enter_context(relaying(self))  # a child of the constructor may make the job's first input
+        if has_inputs:  # a child of the constructor may make the first of them
+            self._is_needed, os.environ[input_relay.SERVED_AT_TIMES] = True, str(os.getpid())
+            self.wake()
 
     def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
         assert self._source
-        self._is_needed = True
         return self._source.open(path, dataset, cwd)
 
     def wake(self) -> None:
@@ -70,12 +70,6 @@ class RelayedInputs:
 
     def rest(self) -> None:
         self._relay.close()
-        if not self._is_needed and input_relay.SERVED_AT_TIMES in os.environ:  # the constructor has made no input
-            try:
-                os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-                self._is_needed = True  # but a child that it has left would wait for an answer
-            except ChildProcessError:
-                del os.environ[input_relay.SERVED_AT_TIMES]
 
     def end(self) -> None:
         """No hook follows, so children that wait for one are turned away."""

@@ -154,9 +154,10 @@ class Rank:
     def _load(self, order: messages.Start, params: dict[str, Any]) -> Job:
         program, watch = Program(order.folder, order.entry, order.import_folders).enter(), take_watch(params)
         if not watch:
-            self._inputs.use(InputsFromWorker(self._channel, program.folder, program.file.parent))
+            self._inputs.use(InputsFromWorker(self._channel, program.folder, program.file.parent), order.has_inputs)
             return program.build(params)
-        self._inputs.use(FilesBesideOriginal(list(map(Path, watch.input_folders)), program.file.parent, watch.inputs))
+        files = FilesBesideOriginal(list(map(Path, watch.input_folders)), program.file.parent, watch.inputs)
+        self._inputs.use(files, bool(watch.inputs))
         if watch.is_seeded:
             seed_everything(self._hook.block)
         return CheckedJob.around(program.build(params), watch)

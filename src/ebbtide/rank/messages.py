@@ -41,6 +41,7 @@ class Start(_Message, frozen=True):
     # For `ebbtide.shared`: a folder that all of the attempt's ranks on this machine see, and that is never saved.
     shared_folder: str | None = None
     import_folders: dict[str, str] = {}  # as in `JobSpec`
+    has_inputs: bool = False
 
 
 class StartCopy(_Message, frozen=True):

@@ -84,10 +84,10 @@ class WorkerEnd:
         if len(self._orders) == 1:
             self._outgoing += messages.frame(order, payload)
 
-    def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None) -> None:
+    def start(self, spec: JobSpec, folder: str, shared_folder: str | None = None, has_inputs: bool = False) -> None:
         """The first order of a new process. `folder` is the top of the job's files, as the rank sees it."""
         self.folder = folder
-        start = messages.Start(folder, spec.entry, shared_folder, spec.import_folders)
+        start = messages.Start(folder, spec.entry, shared_folder, spec.import_folders, has_inputs)
         self.order(start, [values.dumps(params.unpack(spec))])
 
     def adopt(

@@ -55,6 +55,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         retry=store.retry,
         read_streamed_input=lambda offset: read_from(blobs, order.job, offset),
         open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
+        has_inputs=bool(inputs.by_name),
     )
     return ProcessRanks(settings, on_event)
 
