@@ -13,7 +13,7 @@ STALL_S = 6
 
 
 class NeedsTheStore(ebbtide.Job):
-    """Once the file `gate` exists, one step reads an input, or emits too much to keep."""
+    """Once `gate` exists, one step reads an input, emits too much to keep, or writes outside its directory."""
 
     blocks = 1
 
@@ -27,12 +27,15 @@ class NeedsTheStore(ebbtide.Job):
         time.sleep(0.05)
         if not self.gate.exists():
             return False
-        self.gate.write_text("waiting")
+        print("at the gate", flush=True)
+        if self.need == "outside file":
+            self.gate.write_text("written")
+            return True
         block.emit(self.table[:].sum() if self.need == "input" else np.ones(5 << 20))
         return True
 
 
-@pytest.mark.parametrize("need", ["input", "output"])
+@pytest.mark.parametrize("need", ["input", "output", "outside file"])
 def test_an_outage_that_outlasts_stall_s_rolls_nothing_back(start_cluster, tmp_path, need):
     cluster, gate = start_cluster(), tmp_path / "gate"
     np.save(tmp_path / "table.npy", np.arange(1 << 18))
@@ -43,7 +46,7 @@ def test_an_outage_that_outlasts_stall_s_rolls_nothing_back(start_cluster, tmp_p
         store = cluster.directory / "checkpoints"
         away = store.rename(store.with_name("away"))
         gate.touch()
-        eventually(gate.read_text)
+        eventually(lambda: b"at the gate" in client._transport.request("GET", f"/v1/jobs/{job}/logs", None, None))
         time.sleep(2 * STALL_S + 2)  # the outage
         assert client.job(job).state == "running"
         away.rename(store)
