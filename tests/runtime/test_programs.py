@@ -128,13 +128,11 @@ def test_a_program_that_gets_nowhere_renews_no_lease_and_stalls():
     assert not renewals and "stall_s" in stage.notes("broken")[0]["cause"]
 
 
-def test_a_program_that_falls_quiet_is_saved_once():
+def test_a_program_that_hangs_is_not_saved_in_its_hang():
     stage = six_ranks("program")
-    stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step) == (2, 10) else 0.1
-    stage.run(25)
-    assert len(stage.saves) == 1
+    stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step) == (2, 150) else 0.1
     stage.run(200)
-    assert len(stage.saves) == 1 and stage.report.iteration == stage.saved.iteration
+    assert stage.saves and stage.saved.iteration < stage.report.iteration
 
 
 def test_a_program_that_wakes_from_a_long_sleep_has_rounds_and_checkpoints_again():

@@ -42,8 +42,9 @@ class Boundaries:
             self._schedule(now, iteration)
 
     def is_owed(self, now: float, all_wait: bool) -> bool:
-        """Whether a quiet program needs a boundary: for a resize, a stop, or to save what it did before it fell quiet.
+        """Whether a quiet program needs a boundary: for a resize, a stop, or a notice that its machine will end.
 
+        It gets no periodic save, since it may have hung, and a stall must then go back to before that.
         Ranks that `all_wait` in MPI are not saved unasked, since a resume should go back to before their deadlock.
         """
         attempt, holds, base = self._attempt, self._holds, self._checkpointer.base
@@ -51,7 +52,10 @@ class Boundaries:
             return True
         if all_wait or holds.unsavable or attempt.program.active_until <= (base.iteration if base else 0):
             return False
-        is_due = holds.current is not None or self._is_checkpoint_due(now, self._rounds.iteration + 2)
+        is_due = holds.current is not None or (
+            self._is_called_for(now, self._checkpointer.copied_at, self._checkpointer.store_s)
+            and self._is_checkpoint_due(now, self._rounds.iteration + 2)
+        )
         return is_due and self._rounds.age_s(now) > PROBED_S
 
     def end_without_images_if_full(self) -> None:
