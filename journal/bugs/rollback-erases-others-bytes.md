@@ -12,5 +12,6 @@ That also replaces the half undone array that a rollback across two boundaries l
 
 **Left.** Somebody else's write can still be undone if it falls wholly within one of the job's calls on that file, and then only if several ranks write the file
 and do more than append, or the job has renamed it or spliced into it since the save, or it overwrites bytes that the job has appended.
+A tester also lost a row once with a single rank, which wrote recurring values into the same page. That cause is not confirmed.
 
 **Test.** `tests/directory/test_others_data.py`, `python -m tests.directory.second_writer`, and the tests of maps in `tests/directory/test_elsewhere.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -15,7 +15,7 @@ from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
 from ebbtide.store.removed_files import removed_to_fetch
 from tests.directory.rig import APPEND, Job, contents
-from tests.directory.second_writer import run
+from tests.directory.second_writer import FOREIGN, run, write
 
 LOSSES = {"nothing": "none", "the journal": "shared/job"}
 
@@ -66,6 +66,50 @@ def test_the_store_keeps_no_file_that_the_job_has_made_or_whose_removal_is_saved
     assert job.store.blobs.keys("jobs/job/removed-contents/")
     job.save()
     assert not job.store.blobs.keys("jobs/job/removed-contents/") + job.store.blobs.keys("jobs/job/removed/")
+
+
+@pytest.mark.parametrize("way", ["rotates", "renames over", "empties"])
+def test_no_batch_is_lost_that_a_job_has_taken_from_a_spool(tmp_path, home, way):
+    calls, spool = (job := Job(tmp_path)).ranks[0], home / "data"
+    for day in b"tuesday", b"wednesday", b"":
+        calls.truncate(spool, 0) if way == "empties" else calls.rename(spool, home / "work")
+        if way == "rotates":
+            calls.append(spool, b"")
+            calls.remove(home / "work")
+        spool.write_bytes(day)
+    job.restart()
+    assert {path.read_bytes() for path in home.iterdir()} >= {b"monday", b"tuesday", b"wednesday"}
+
+
+def test_a_strangers_row_survives_in_a_log_that_has_a_heading_and_several_writers(tmp_path, home):
+    def intrude():
+        with log.open("ab") as file:
+            file.write(FOREIGN)
+
+    job, log = Job(tmp_path), home / "data"
+    for meanwhile in (lambda: None), intrude:
+        assert log.read_bytes() == b"monday"
+        job.ranks[0].write(log, b"top")
+        job.ranks[0].append(log, b"row")
+        write(job.ranks[1], log, b"row", None, meanwhile)
+        job.restart()
+    assert FOREIGN in log.read_bytes()
+
+
+def test_a_private_folder_comes_back_private_though_the_journal_is_lost(tmp_path, home):
+    home.chmod(0o700)
+    job = Job(tmp_path)
+    job.ranks[0].remove(home / "data")
+    job.ranks[0].rmdir(home)
+    remove_tree(tmp_path / "shared/job")
+    job.restart()
+    assert (home.stat().st_mode & 0o777, (home / "data").read_bytes()) == (0o700, b"monday")
+
+
+def test_a_rename_over_a_loop_of_links_just_fails(tmp_path, home):
+    (home / "loop").symlink_to("loop")
+    with pytest.raises(OSError, match="symbolic links"):
+        Job(tmp_path).ranks[0].rename(home / "loop/a", home / "b")
 
 
 def test_a_file_that_does_not_fit_in_the_store_can_be_removed_and_comes_back(tmp_path, home, monkeypatch):

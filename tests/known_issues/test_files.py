@@ -110,3 +110,11 @@ def test_a_removed_file_survives_a_full_store_and_the_loss_of_its_machine(tmp_pa
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
     assert survey.exists()
+
+
+@known("a lease shows that somebody on the machine has the borrowed file open, but not who")
+def test_a_rank_may_open_a_large_input_for_updating_while_another_reads_it(tmp_path):
+    job = Job(tmp_path, "private", shipped={"mesh": bytes(5 << 20)})
+    with Path(job.ranks[0].cwd, "mesh").open():
+        os.close(job.ranks[1].open("mesh", os.O_RDWR))
+    assert job.clash() is None

@@ -42,7 +42,7 @@ from ebbtide.directory.evidence import (
 )
 from ebbtide.directory.journal import fenced_if_missing, flush_file, intervals_in, publish
 from ebbtide.directory.notices import Notices
-from ebbtide.directory.putting_back import is_same_version, make_file, put_beside, sync_with_folders
+from ebbtide.directory.putting_back import is_same_version, make_file, put_beside, set_access, sync_with_folders
 from ebbtide.directory.records import Record
 from ebbtide.directory.undoing import Undoing, is_locked
 from ebbtide.snapshot import known_files
@@ -156,9 +156,16 @@ class Elsewhere:
         # The notice of a map has the file's checksum too.
         states += [state for state in noticed if known.get(state.path) in (None, state.checksums and digest(state))]
         places = {(state.inode, state.size): state for state in states}  # a file may be renamed before it is removed
-        for (attempt, interval), removed in self._notices.removed_earlier(self._began_from) if states else ():
+        folders = {state.path for state in states if stat.S_ISDIR(state.mode)}
+        kept = self._notices.removed_earlier(self._began_from) if states else []
+        for (attempt, interval), removed in sorted(kept, key=lambda one: one[1].entry.path):
             entry, folder = removed.entry, self.journal.parents[1] / str(attempt) / FENCED / str(interval)
-            if not Record(folder, entry.path).undone.exists():
+            if stat.S_ISDIR(entry.mode):
+                if entry.path in folders and not os.path.lexists(entry.path):
+                    with suppress(OSError):  # it will then be stale
+                        os.makedirs(entry.path, 0o700)
+                        set_access(entry.path, entry.mode, removed.access)
+            elif not Record(folder, entry.path).undone.exists():
                 self._return(removed, places.get((entry.inode, entry.size), entry))
 
         def is_excused(state: Entry) -> bool:
@@ -239,10 +246,10 @@ class Elsewhere:
             self._listed.add(path)
             self._list.write(path + b"\0")
 
-    def announce(self, path: bytes, is_removed: bool = False, is_mapped: bool = False) -> None:
+    def announce(self, path: bytes, is_removed: bool, is_replaced: bool, is_mapped: bool) -> None:
         """Blocks. Tells the store what the journal alone must not be trusted with."""
         is_newly_mapped = is_mapped and path not in self._mapped
-        if path in self._was_there and not (is_removed or is_newly_mapped):
+        if path in self._was_there and not (is_removed or is_replaced or is_newly_mapped):
             return
         record, interval = Record(self._interval, path), int(self._interval.name)
         state = was = state_of(path)
@@ -253,9 +260,13 @@ class Elsewhere:
         elif path not in self._was_there:
             self._notices.give(interval, was)
         self._was_there.setdefault(path, bool(was.mode))
-        if is_removed and state.size and not _has_several_names(path):
-            is_made = path in self._made or not (was.mode or record.has("renamed"))
-            if not is_made or record.has("foreign") or not (state == was or record.explains_the_file()):
+        is_folder = is_removed and stat.S_ISDIR(state.mode)
+        if (is_removed or is_replaced) and (state.size or is_folder) and not _has_several_names(path):
+            # The journal keeps a name's first version, which will do for one that the job means to replace.
+            has_come = record.has("renamed") or record.has("foreign")
+            is_users = (has_come or bool(was.mode)) if is_removed else has_come and state != was
+            is_made = path in self._made and not (is_removed and record.has("foreign"))
+            if (is_users and not is_made) or not (state == was or record.explains_the_file()):
                 self._notices.keep(interval, state)
 
     def check_lease(self) -> None:
@@ -272,7 +283,7 @@ class Elsewhere:
                     Record(self._interval, name).keep_time(name in self._listed)
             if call.makes:
                 self._made.add(path)
-            elif record.was().mode:
+            elif record.was().mode and note.state and note.state.mode:
                 record.keep_access()
             if call.leaves:
                 record.keep_pieces(0, old_size)
@@ -282,9 +293,10 @@ class Elsewhere:
 
     def before_rename(self, rank: int, old: bytes, new: bytes, is_top: bool, old_gets: Entry | None) -> list[After]:
         """One file is about to pass from one name to the other. With no `old_gets` it is to have both."""
-        arrives, is_made = structs.replace(state_of(old), path=new), old in self._made
+        arrives = structs.replace(state_of(old), path=new)
         afters = [self.before_change(rank, old, Call(old_gets)), self.before_change(rank, new, Call(arrives))]
         records = Record(self._interval, old), Record(self._interval, new)
+        is_made = old in self._made and not records[0].has("foreign")
         self._made -= {old, new}
         self._made.update([new] if is_made else [])
         with fenced_if_missing():
@@ -294,7 +306,7 @@ class Elsewhere:
                 if is_mapped:
                     record.mark("mapped")
         with suppress(FileNotFoundError, NotADirectoryError):
-            if is_top and old_gets and not old_gets.mode:
+            if is_top and arrives.mode and old_gets and not old_gets.mode:
                 publish(records[1].folder / f"from.{time.time_ns()}.{os.lstat(old).st_ino}", old)
         return afters
 
@@ -358,6 +370,7 @@ class Elsewhere:
         note = self._notes.setdefault(path, Note(state=was))
         if state != note.state and not record.explains_the_file():
             record.mark("foreign")
+            self._made.discard(path)
         note.see(state)
         return record, note, min(was.size, state.size)
 
@@ -368,11 +381,15 @@ class Elsewhere:
             if result >= 0 or not (call.makes or call.leaves):  # or else whatever has the name now is another's
                 note.see(state)
             note.is_vague |= bool(call.makes and call.overwrites and state.size)
+            if call.overwrites or call.leaves:
+                note.appended_bytes += state.size - size
+                note.rewritten_to = max(note.rewritten_to, state.size, 0 if is_first else size)
             note.was_overtaken |= bool(call.appends) and state.size != size + max(result, 0)
             with fenced_if_missing():
                 record.write_note(self._worker, note)
 
         size = note.state.size if note.state else 0
+        is_first = not (call.appends or note.rewritten_to) and note.state == record.was()
         note.has_overlapped |= bool(note.calls)
         note.calls.append(call)
         record.write_note(self._worker, note)

@@ -76,8 +76,9 @@ class Note(Struct, array_like=True):
     has_overlapped: bool = False  # two of its calls were under way at once
     was_overtaken: bool = False  # the file has grown by more than one of its appends, during that call
     only_appends: bool = True
-    appended_bytes: int = 0
+    appended_bytes: int = 0  # and by how much its other calls have made the file longer
     appended_from: int = END
+    rewritten_to: int = 0  # the greatest size at which those other calls have found or left the job's file
 
     def see(self, state: Entry) -> None:
         self.left, self.state = digest(state), state

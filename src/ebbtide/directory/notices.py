@@ -12,6 +12,7 @@ A new attempt waits until all leases have run out, so a host that wakes from a p
 """
 
 import os
+import stat
 import sys
 import time
 from collections.abc import Callable
@@ -76,10 +77,11 @@ class Notices:
             raise Fenced
 
     def keep(self, interval: int, state: Entry) -> None:
-        """A file of the user's is about to be removed."""
+        """A file or folder of the user's is about to be removed."""
 
         def upload() -> None:
-            with suppress(FileNotFoundError, PermissionError), open(state.path, "rb") as file:
+            source = os.devnull if stat.S_ISDIR(state.mode) else state.path
+            with suppress(FileNotFoundError, PermissionError), open(source, "rb") as file:
                 removed, contents = RemovedFile(state, access_of(state.path)), iter(lambda: file.read(PIECE_BYTES), b"")
                 nonce = keep_removed(self._blobs, self.job, (self.attempt, interval), removed, contents)
                 self._removed[nonce] = interval, state.path

@@ -141,8 +141,10 @@ class RankFiles:
             if isinstance(event, Create) and event.folder and elsewhere.takes_back(os.fsencode(path)):
                 return lambda result: 0 if result == -errno.EEXIST else result
             names = _changed_names(event)
+            is_cut, is_mapped = (event.cuts, event.mapped) if isinstance(event, Write) else (False, False)
             for name in names:
-                elsewhere.announce(name, isinstance(event, Remove), isinstance(event, Write) and event.mapped)
+                is_replaced = (is_cut or (isinstance(event, Rename) and event.replaces)) and name == os.fsencode(path)
+                elsewhere.announce(name, isinstance(event, Remove), is_replaced, is_mapped)
             with self.lock:
                 ending = self._ending(path, elsewhere.journal, event, self._keep_elsewhere(event, names))
         if names:

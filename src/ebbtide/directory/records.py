@@ -185,8 +185,11 @@ class Record:
                 return False
             if end == END:
                 return True
-            if all(note.only_appends for note in notes):
-                if not accounts_for(notes, file, state.size - was.size):
+            rewriters = [note for note in notes if not note.only_appends]
+            has_only_a_heading = len(rewriters) == 1 and rewriters[0].rewritten_to <= end
+            if not rewriters or (has_only_a_heading and not any(call.overwrites or call.leaves for call in calls)):
+                is_half_undone = _UNDO in by_worker and state.size == was.size
+                if not (is_half_undone or accounts_for(notes, file, state.size - was.size)):
                     return False
             elif not is_noted and self._has_known_pages(file, was, state.size, is_alone=False):
                 return True  # the job has written the file anew since it appended

@@ -70,7 +70,7 @@ def removed_since(blobs: Blobs, job: str, since: Point) -> list[tuple[Point, Rem
 
 def removed_to_fetch(blobs: Blobs, job: str, trees: Sequence[SavedTree]) -> list[StoredFile]:
     """Those that were removed after the checkpoint that has these trees. Each version of a name comes once."""
-    entries = [file.entry for _, file in removed_since(blobs, job, point_of(trees))]
+    entries = [file.entry for _, file in removed_since(blobs, job, point_of(trees)) if file.entry.size]
     files: dict[str, StoredFile] = {}
     for entry in {(entry.path, entry.size, entry.modified_ns): entry for entry in entries}.values():
         name = FETCHED_AS + entry.path.decode(errors="backslashreplace")
