@@ -15,7 +15,7 @@ WRITE_ELSEWHERE = [
 ]
 # They change a file outside the job's directory through a map. Nothing shows who made that change, so no rollback can
 # undo it, and they may stop at any site.
-MAP_ELSEWHERE = ["*-kept_map-elsewhere", "*-MappedTally"]
+MAP_ELSEWHERE = ["*-kept_map-elsewhere", "*-MappedTally", "*-CountsInFiles"]
 # What differs between any two runs, since it comes from the clock, from chance or from a path.
 VARIES = {
     "*-PrintByClock": ["stdout 0"],
