@@ -31,6 +31,8 @@ LEASE_S = 1.0
 _RETRY_EVERY_S = 0.5
 _MOST_LOOKS = 3  # or a store that takes longer than a lease to answer would hold the rank for ever
 
+_awaited: list[Callable[[], object]] = []
+
 
 class Notices:
     """One worker's calls on the store. They block, and those that a rank waits for outlast any outage."""
@@ -110,12 +112,21 @@ class Notices:
                     self._removed.pop(nonce, None)
 
 
+def is_store_awaited() -> bool:
+    """Whether one of this worker's ranks is held in a call until the store answers, which is no stall."""
+    return bool(_awaited)
+
+
 def _insist(call: Callable[[], object]) -> None:
-    while True:
-        with suppress(BlobsError):
-            call()
-            return
-        time.sleep(_RETRY_EVERY_S)
+    _awaited.append(call)
+    try:
+        while True:
+            with suppress(BlobsError):
+                call()
+                return
+            time.sleep(_RETRY_EVERY_S)
+    finally:
+        _awaited.remove(call)
 
 
 def _now() -> float:

@@ -8,6 +8,7 @@ from ebbtide.base.history import History
 from ebbtide.base.trouble import Trouble
 from ebbtide.copies.client import RemoteKeepers
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.directory.notices import is_store_awaited
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position, tracker
 from ebbtide.launcher import interface as ranks
@@ -110,7 +111,7 @@ class WorkerShell(Shell):
         self._shown = positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None
         tracker.show(self._shown)
         is_fetching = self._fetching is not None and self._fetching.is_alive()
-        if is_fetching or self._spool.is_full or any(position.waits for position in positions):
+        if is_fetching or self._spool.is_full or is_store_awaited() or any(position.waits for position in positions):
             self._core.on_store_awaited()
             self._act()
 
