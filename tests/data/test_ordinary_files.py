@@ -46,7 +46,6 @@ def test_habits_elsewhere(in_mode, mode, tmp_path):
     assert differences(in_mode, mode, tmp_path, chosen, [4, 1, SUSPEND, 3, KILL]) == {}
 
 
-@pytest.mark.parametrize("mode", ["private"], indirect=True)
 def test_a_map_elsewhere_follows_moves_and_a_suspension_but_a_rollback_stops_the_job(in_mode, mode, tmp_path):
     assert differences(in_mode, mode, tmp_path, ["DrawnMapElsewhere"], [4, 1, SUSPEND, 3]) == {}
     with pytest.raises(AssertionError, match=r"the job needs '.*/sums'.* put '.*/sums\.j\w+' in its place"):

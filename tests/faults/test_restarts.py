@@ -46,7 +46,7 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
         cue.touch()
         eventually(lambda: injector.recorded("controller", "set_aside"))
         attempt = (status := client.job(job)).term
-        print("XX", status.term, status.rollbacks, status.saved)
+        assert status.rollbacks == 2
         assert (status.saved or 0) < 100 and client.state(job, 0)["total"] > sum(range(100))
 
         eventually(
@@ -64,7 +64,7 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
 
         brake.unlink()
         assert client.wait(job, 120).state == "completed" and client.result(job) == sum(range(4000))
-        print("XX", client.job(job).term, client.job(job).rollbacks)
+        assert client.job(job).rollbacks == 3
         outputs = client.outputs(job)
         (log,) = client.save_files(job, tmp_path / "fetched")
     assert sorted(log.read_text().splitlines()) == sorted(f"{block} {n}" for n in range(4000) for block in range(2))
