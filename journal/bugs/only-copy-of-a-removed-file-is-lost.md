@@ -11,6 +11,6 @@ Another job moved a file into its directory and failed, and the file was nowhere
 The next attempt puts it back, or beside its name if that is taken. Meanwhile `result --files` fetches it, and the job's error says so if the worker that fails has removed it.
 
 **Left.** A file that does not fit in the store is only in the journal, and the job's log says so. Waiting for room hung a job that deleted files to make some.
-A job submitted `--from` the failed one does not put the file back, and `delete` takes the stored copy. A completed job keeps the copies of its last removals until it is deleted.
+A job submitted `--from` the failed one does not put the file back, and `delete` takes the stored copy.
 
 **Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.

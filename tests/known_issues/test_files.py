@@ -9,6 +9,7 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.origin import copy_states
 from tests.directory.rig import Job
 from tests.directory.second_writer import FOREIGN, write
 
@@ -109,6 +110,19 @@ def test_a_removed_file_survives_a_full_store_and_the_loss_of_its_machine(tmp_pa
     job.ranks[0].remove(survey)
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
+    assert survey.exists()
+
+
+@known("the new job's copy leaves out the files that the other has removed since its save")
+def test_a_job_that_starts_from_another_gets_back_what_that_one_has_removed_since_its_save(tmp_path):
+    (survey := tmp_path / "survey").write_text("the only copy")
+    job = Job(tmp_path, "private")
+    job.save()
+    job.ranks[0].remove(survey)
+    origin = job.store.manifest(copy_states(job.store.blobs, job.ref, "new", "upload", False, ran_on="job"))
+    remove_tree(tmp_path / "shared/job")  # the other job is deleted
+    job.store.erase()
+    job.restart(trees=origin.trees)
     assert survey.exists()
 
 

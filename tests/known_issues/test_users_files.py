@@ -1,0 +1,93 @@
+"""Known issues of the user's own files that take a real cluster to show."""
+
+import io
+import sys
+
+import pytest
+
+from ebbtide.client.submission import JobConfig
+from ebbtide.job.loading import shipping
+from tests.conftest import eventually, globbed
+from tests.job.test_projects import JOB
+from tests.job.test_shipping import write
+from tests.known_issues.shown import Shown, expect
+
+PATIENCE_S = 120
+APPENDS_TWICE = """
+import os, sys, time
+log, gate, append = sys.argv[1:]
+eval(append, {"line": b"first "}, globals())
+print("ready", flush=True)
+while not os.path.exists(gate):
+    time.sleep(0.05)
+eval(append, {"line": b"last"}, globals())
+"""
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
+
+
+@pytest.fixture
+def client(shared_cluster):
+    with shared_cluster.client() as connected:
+        yield connected
+
+
+@pytest.fixture
+def case(tmp_path):
+    (case := tmp_path / "case").mkdir()
+    return case
+
+
+@pytest.mark.parametrize(
+    "append",
+    [
+        pytest.param("os.write(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND), line)", id="os.open"),
+        pytest.param("open(log, 'ab').write(line)", id="open", marks=known("Python's `open` asks for the length")),
+    ],
+)
+def test_a_program_may_append_to_a_log_that_somebody_else_has_appended_to(client, case, tmp_path, append):
+    log, gate = tmp_path / "log", tmp_path / "gate"
+    job = client.run([sys.executable, "-c", APPENDS_TWICE, str(log), str(gate), append], 1, directory=case).id
+    eventually(lambda: any("ready" in line.text for line in client.logs(job) if line.rank == 0), PATIENCE_S)
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
+    with log.open("a") as file:
+        file.write("other ")
+    gate.touch()
+    client.resume(job)
+    error = client.wait(job, PATIENCE_S).error or ""
+    expect(f"the job needs '{log}'" not in error, error)
+    assert log.read_text() == "first other last"
+
+
+@known("only a worker drops these copies, after a later save")
+def test_a_completed_job_keeps_no_copy_of_a_file_that_it_has_removed(shared_cluster, client, case, tmp_path):
+    def is_archived():
+        lines = (line for path in shared_cluster.history.glob("contr*") for line in path.read_text().splitlines())
+        return any('"archived"' in line and job in line for line in lines)
+
+    (survey := tmp_path / "survey").write_text("private")
+    # With a listener open, no save can come between the removal and the end.
+    source = f"import os, socket; socket.create_server(('127.0.0.1', 0)).detach(); os.remove('{survey}')"
+    job = client.run([sys.executable, "-c", source], 1, directory=case).id
+    assert client.wait(job, PATIENCE_S).state == "completed" and not survey.exists()
+    eventually(is_archived, PATIENCE_S)
+    kept = globbed(shared_cluster.directory, f"checkpoints/jobs/{job}*/removed-contents/*")
+    expect(not kept, f"the store keeps {kept}")
+
+
+@known("each member is prepared by itself, just before it is sent")
+def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path, monkeypatch):
+    def send_while_the_user_edits(submission, key):
+        shipping.unpack(io.BytesIO(submission.code), tmp_path / key)
+        shipped.append((tmp_path / key / "deck").read_text())
+        write(tmp_path, {"deck": "new"})
+
+    shipped = []
+    write(tmp_path, {"job.py": JOB.format("BUNDLE = ['deck']"), "deck": "old"})
+    monkeypatch.setattr(client, "send", send_while_the_user_edits)
+    client.submit_array(JobConfig(f"{tmp_path}/job.py:Solver", env={"CASE": "{index}"}, array="1-2"))
+    assert len(shipped) == 2
+    expect(shipped == ["old", "old"], f"the members get {shipped}")
