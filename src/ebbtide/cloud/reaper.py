@@ -149,10 +149,14 @@ class Reaper:
         logged, timeout_s = None, CALL_TIMEOUT_S  # a lasting error, such as a missing permission, is logged once
         while True:
             try:
-                if overdue := await asyncio.wait_for(find(), timeout_s):
+                # Not `wait_for`, which in Python 3.11 swallows a cancellation that comes just as the call ends.
+                async with asyncio.timeout(timeout_s):
+                    overdue = await find()
+                if overdue:
                     log.info("ending machines that %s: %s", which, ", ".join(overdue))
                     self._history.note(event, machines=overdue)
-                    await asyncio.wait_for(self._provider.terminate(overdue), timeout_s)
+                    async with asyncio.timeout(timeout_s):
+                        await self._provider.terminate(overdue)
                 logged, timeout_s = None, CALL_TIMEOUT_S
             except Exception as error:
                 if logged is not type(error):

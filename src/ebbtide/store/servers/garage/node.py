@@ -540,7 +540,8 @@ class GarageNode(Launcher[GarageSettings]):
         while True:
             await asyncio.sleep(1.0)
             try:
-                await asyncio.wait_for(self.ask(peer, "ping", bool, 2 * patience_s), patience_s)
+                async with asyncio.timeout(patience_s):
+                    await self.ask(peer, "ping", bool, 2 * patience_s)
             except TimeoutError:
                 with contextlib.suppress(GarageError):
                     pings = [self.ask(other, "ping", bool, SILENT_S) for other in self._other_members if other != peer]

@@ -1,0 +1,11 @@
+# The reaper ignores SIGTERM now and then
+
+Status: fixed
+
+**Found by** a run of the suite, in which a test waited for ever for a reaper to end. Its log showed that one of its two sweeps had gone on.
+
+**Cause.** In Python 3.11, `asyncio.wait_for` swallows a cancellation that comes just as its call ends, and a service is cancelled only once.
+
+**Fix.** The sweeps use `asyncio.timeout`, as do the pings between Garage's launchers, which also run in a loop.
+
+**Test.** `tests/cloud/test_reaper_stops.py`.
