@@ -48,12 +48,28 @@ class ProgramPlan:
             return _outcome(printed, list(Path(folder).iterdir()))
 
     def differences(self, client: Client, job: str, expected: ProgramOutcome) -> list[str]:
-        printed = b"".join(line.data for line in client.logs(job, saved=True) if line.rank is not None)
-        with tempfile.TemporaryDirectory() as folder:
-            found = _outcome(printed, client.save_files(job, folder))
+        found = saved_by(client, job)
         names = sorted(found.files.keys() | expected.files.keys())
         wrong = [name for name in names if found.files.get(name) != expected.files.get(name)]
         return wrong + ["output"] * (found.lines != expected.lines) + ["status"] * (client.job(job).exit_status != 0)
+
+
+def saved_by(client: Client, job: str) -> ProgramOutcome:
+    printed = b"".join(line.data for line in client.logs(job, saved=True) if line.rank is not None)
+    with tempfile.TemporaryDirectory() as folder:
+        return _outcome(printed, client.save_files(job, folder))
+
+
+def wrong_so_far(found: ProgramOutcome, earlier: ProgramOutcome, expected: ProgramOutcome) -> list[str]:
+    """Each rank's lines and rows must begin those of the whole run, and rows that were once saved must stay."""
+    wrong = []
+    for rank in {line.partition(b" ")[0] for line in found.lines}:
+        given, right = ([one for one in run.lines if one.partition(b" ")[0] == rank] for run in (found, expected))
+        wrong += ["output"] * (given != right[: len(given)])
+    for name in (name for name in expected.files if name.startswith("rows-")):
+        rows = found.files.get(name, b"")
+        wrong += [name] * (not expected.files[name].startswith(rows) or len(rows) < len(earlier.files.get(name, b"")))
+    return wrong + [f"absence of {name}" for name in earlier.files.keys() & expected.files.keys() - found.files.keys()]
 
 
 def _outcome(printed: bytes, files: list[Path]) -> ProgramOutcome:

@@ -26,6 +26,7 @@ from tests.campaign.saved_work import SavedWorkClients, with_ported_jobs
 from tests.campaign.sharing import (
     AIMED_AT_SHARING,
     CoreStorm,
+    HeadStartClients,
     SharingClients,
     sharing_counts,
     with_sharing_jobs,
@@ -62,6 +63,7 @@ def campaign(
     large: bool = False,
     sharing: bool = False,
     slack: bool = False,
+    head_start: bool = False,
     outages_s: Sequence[float] = (),
     tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
@@ -75,7 +77,8 @@ def campaign(
             clients_class = SavedWorkClients
             draw_next = with_ported_jobs(draw_next, cluster.history.with_name("inputs"), large=large)
             if sharing:
-                clients_class, storm_class, draw_next = SharingClients, CoreStorm, with_sharing_jobs(draw_next, slack)
+                clients_class = HeadStartClients if head_start else SharingClients
+                storm_class, draw_next = CoreStorm, with_sharing_jobs(draw_next, slack)
         load = clients_class(client, history, seed, jobs, iterations, with_programs(draw_next))
         storm = storm_class(
             injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s

@@ -14,13 +14,14 @@ from ebbtide.protocol.api import JobStatus
 from tests.campaign.clients import BLOCKS, SIZES, Clients, DrawPlan, JobPlan
 from tests.campaign.compare import differences_in_states, differences_so_far, published_from
 from tests.campaign.jobs import ComputingChurn, Ported, SerialChurn
-from tests.campaign.programs import ProgramPlan
+from tests.campaign.programs import ProgramOutcome, ProgramPlan, saved_by, wrong_so_far
 
 VARIANTS = {"tidy": 3, "scratch": 5, "daemon": 2, "typo": 2, "rank": 2}
 ARCHIVED_S = 10.0  # twice the time after which an ended job leaves for the archive
 REQUIRED_ACTIONS = (  # a campaign in which one of these never happened has not tried it
     "read a running job",
     "read a stopped job",
+    "read an unfinished program",
     "read a completed job",
     "read a job whose variables had been restored",
     "read a program that had been moved and restored",
@@ -61,6 +62,7 @@ class SavedWorkClients(Clients):
         self.deleted: set[str] = set()
         self._kept: dict[str, float] = {}  # the completed jobs that no lane is using, and when each was first verified
         self._ended: set[str] = set()  # every job that has ended for good, and that no lane has begun to delete
+        self._last_read: dict[str, ProgramOutcome] = {}
         super().__init__(*arguments)
 
     def _run(self, plan: JobPlan, draw: random.Random) -> None:
@@ -86,16 +88,18 @@ class SavedWorkClients(Clients):
             self._conclude(status, plan, expected, draw)
 
     def _on_status(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> bool:
-        if status.saved is None or isinstance(plan, ProgramPlan):
+        if status.saved is None:
             return True
-        if status.state in ("suspended", "cancelled"):
+        if status.state == "suspended":
+            refusal = self._refusal(self._client.delete, status.id)
+            wrong = [f"answer: {refusal}"] * (refusal != 409)
+            self._record_check("tried to delete an unfinished job", status.id, wrong)
+        if isinstance(plan, ProgramPlan):
+            if status.state in ("suspended", "cancelled") or draw.random() < 0.25:
+                self._read_program(status.id, expected)
+        elif status.state in ("suspended", "cancelled"):
             self._read_stopped(status, plan, expected, draw)
-            if status.state == "suspended":
-                refusal = self._refusal(self._client.delete, status.id)
-                self._record_check(
-                    "tried to delete an unfinished job", status.id, [f"answer: {refusal}"] * (refusal != 409)
-                )
-            elif draw.random() < 0.4 and not self._closing.is_set():
+            if status.state == "cancelled" and draw.random() < 0.4 and not self._closing.is_set():
                 self._start_from(status, plan, draw, delete=(delete := draw.random() < 0.5))
                 return not delete
         elif status.id not in self._cancelled and draw.random() < 0.02 and not self._closing.is_set():
@@ -122,6 +126,11 @@ class SavedWorkClients(Clients):
             self._delete(job)
         if job not in self.deleted:
             self._kept[job] = time.monotonic()
+
+    def _read_program(self, job: str, expected: ProgramOutcome) -> None:
+        found = self._retry(saved_by, self._client, job)
+        earlier, self._last_read[job] = self._last_read.get(job, found), found
+        self._record_check("read an unfinished program", job, wrong_so_far(found, earlier, expected))
 
     def _read_stopped(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
         client, job = self._client, status.id

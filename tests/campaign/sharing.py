@@ -47,7 +47,7 @@ SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 # A job with default limits may share only once it has run for some 20 to 30 times as long as it took to start. Short
-# jobs that start in a crowd never do. So these lanes run long jobs, which get a head start on the crowd and the faults.
+# jobs that start in a crowd never do. With `--head-start`, these lanes' long jobs begin before the crowd and faults.
 LONG_LANES = 3
 HEAD_START_S = 180.0  # at most, for them and then for the computing jobs
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
@@ -73,8 +73,53 @@ def _serial_churn(draw: random.Random, length: int, limits: dict[str, object], *
 class SharingClients(SavedWorkClients):
     """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
 
+    extra_lanes = COMPUTING_LANES
+
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
+        super().__init__(*arguments)
+
+    def _submit(self, plan: JobPlan) -> str:
+        job = super()._submit(plan)
+        if computes := plan.options.get("name", "").startswith(NAME_PREFIX):
+            self._history.note("computes", job=job)
+        if computes or plan.kind is SerialChurn:
+            self._sharing_jobs.add(job)
+        return job
+
+    def _send_request(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
+        chance = draw.random()
+        if job not in self._sharing_jobs or chance < 0.01:
+            super()._send_request(job, size, asked, draw)
+        elif chance < 0.015:
+            self._unless_ended(self._client.suspend, job)
+        elif asked and chance < 0.3:
+            self._unpin(job, asked)
+
+    def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
+        if status.state == "completed" and plan.kind in (SerialChurn, ComputingChurn):
+            self._record_check("read a job's files", status.id, self._retry(self._wrong_in_files, status, expected))
+            log = self._retry(lambda: list(self._client.logs(status.id, saved=True)))
+            lines = "".join(line.text for line in log if line.rank is not None).splitlines()
+            due = [f"{-step % BLOCKS} {step} printed" for step in range(expected.iterations)]
+            self._record_check("read a job's printed lines", status.id, ["log"] * (sorted(lines) != sorted(due)))
+        super()._conclude(status, plan, expected, draw)
+
+    def _wrong_in_files(self, status: JobStatus, expected) -> list[str]:
+        """Every block's result must be there, and each line of the common log exactly once."""
+        with tempfile.TemporaryDirectory() as folder:
+            files = {path.name: path.read_text() for path in self._client.save_files(status.id, folder)}
+        names = [f"result-{block}.txt" for block in range(BLOCKS)]
+        wrong = [name for name, right in zip(names, expected.result, strict=True) if files.get(name) != str(right)]
+        lines = [line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()]
+        due = [f"{block} {step}" for block in range(BLOCKS) for step in range(expected.iterations)]
+        return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
+
+
+class HeadStartClients(SharingClients):
+    """For `--head-start`: long jobs come first, and all else waits until they share cores."""
+
+    def __init__(self, *arguments: object) -> None:
         self._brake = tempfile.NamedTemporaryFile()  # noqa: SIM115
         self.extra_lanes = COMPUTING_LANES + (self._draw_long_job,) * LONG_LANES
         self._long_ones_share, self._all_share = Event(), Event()
@@ -109,40 +154,8 @@ class SharingClients(SavedWorkClients):
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
-        if computes := plan.options.get("name", "").startswith(NAME_PREFIX):
-            self._history.note("computes", job=job)
-        if computes or plan.kind is SerialChurn:
-            self._sharing_jobs.add(job)
         self._all_share.wait()
         return job
-
-    def _send_request(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
-        chance = draw.random()
-        if job not in self._sharing_jobs or chance < 0.01:
-            super()._send_request(job, size, asked, draw)
-        elif chance < 0.015:
-            self._unless_ended(self._client.suspend, job)
-        elif asked and chance < 0.3:
-            self._unpin(job, asked)
-
-    def _conclude(self, status: JobStatus, plan: JobPlan, expected, draw: random.Random) -> None:
-        if status.state == "completed" and plan.kind in (SerialChurn, ComputingChurn):
-            self._record_check("read a job's files", status.id, self._retry(self._wrong_in_files, status, expected))
-            log = self._retry(lambda: list(self._client.logs(status.id, saved=True)))
-            lines = "".join(line.text for line in log if line.rank is not None).splitlines()
-            due = [f"{-step % BLOCKS} {step} printed" for step in range(expected.iterations)]
-            self._record_check("read a job's printed lines", status.id, ["log"] * (sorted(lines) != sorted(due)))
-        super()._conclude(status, plan, expected, draw)
-
-    def _wrong_in_files(self, status: JobStatus, expected) -> list[str]:
-        """Every block's result must be there, and each line of the common log exactly once."""
-        with tempfile.TemporaryDirectory() as folder:
-            files = {path.name: path.read_text() for path in self._client.save_files(status.id, folder)}
-        names = [f"result-{block}.txt" for block in range(BLOCKS)]
-        wrong = [name for name, right in zip(names, expected.result, strict=True) if files.get(name) != str(right)]
-        lines = [line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()]
-        due = [f"{block} {step}" for block in range(BLOCKS) for step in range(expected.iterations)]
-        return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
 
 
 class CoreStorm(Storm):

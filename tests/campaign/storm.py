@@ -31,6 +31,8 @@ ON_TASKS = {
 }
 ON_RANKS = ("kill_worker", "kill_rank", "pause_worker", "kill_coordinator", "kill_machine", "isolate_machine")
 AIMED_AT_RANKS = tuple(f"{what}_in_{phase}" for phase in ("drain", "restore") for what in ON_RANKS)
+# By a hold's purpose, and whether the job is a program: the longest rest after a fault, in gaps.
+ON_HOLDS = {("move", True): 200, ("move", False): 600, ("save", True): 600, ("save", False): 600}
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
 HANDOFF_STEPS = ("prepare", "change", "declined", "succeeded", "broken")  # the first begins a handoff; the rest end it
@@ -65,8 +67,8 @@ class Storm:
         if local:
             lanes += [self._on_controllers, self._on_everything] + [self._on_stores] * self._cluster.config.replicated
         lanes += self._extra_lanes() + [self._on_all_controllers] * bool(outages_s)
-        on_moves = [partial(self._on_moves, True, 200 * gap_s), partial(self._on_moves, False, 600 * gap_s)]
-        lanes += [self._on_drains, self._on_restores, *on_moves] * local
+        on_holds = [partial(self._on_holds, *kind, gaps * gap_s) for kind, gaps in ON_HOLDS.items()]
+        lanes += [self._on_drains, self._on_restores, *on_holds] * local
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -156,8 +158,8 @@ class Storm:
             jobs = [handoff.job] if handoff else [job.id for job in self._client.jobs(["running"])]
             self._on_ranks(draw, "drain", jobs, "coordinator", ("hold", "resumed", "hold_refused", "broken"))
 
-    def _on_moves(self, of_programs: bool, longest_rest_s: float, draw: random.Random) -> None:
-        """A move's drain is short. So the lane watches all programs or all Python jobs, with its victims known."""
+    def _on_holds(self, purpose: str, of_programs: bool, longest_rest_s: float, draw: random.Random) -> None:
+        """A drain is short. So the lane watches all programs or all Python jobs, with its victims known."""
         what, for_s = draw.choice(["kill_rank", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
         programs = {one["job"] for one in self._injector.recorded("injector", "expected", program=True)}
         with self._skip_if_down(), contextlib.ExitStack() as stack:
@@ -171,7 +173,7 @@ class Storm:
             deadline = time.monotonic() + FIRST_ORDER_S
             while time.monotonic() < deadline and not self._over.wait(0.002 if watched else 1.0):
                 for job, victim, tail in watched:
-                    if b'"purpose":"move"' in tail.read():
+                    if f'"purpose":"{purpose}"'.encode() in tail.read():
                         if self._injector.task(what, job, victim, for_s, name=f"{what}_in_drain"):
                             self._besides.append(what)
                             self._over.wait(draw.uniform(0.0, longest_rest_s))

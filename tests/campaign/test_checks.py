@@ -17,6 +17,7 @@ from tests.campaign import leaks
 from tests.campaign.compare import differences, differences_so_far, published_from
 from tests.campaign.injector import Injector
 from tests.campaign.jobs import Ported
+from tests.campaign.programs import ProgramOutcome, wrong_so_far
 from tests.campaign.run import unadopted
 from tests.conftest import eventually
 
@@ -127,3 +128,19 @@ def test_a_process_that_outlives_its_job_is_named(tmp_path, monkeypatch):
         finally:
             watch.close()
             stray.kill()
+
+
+@pytest.mark.parametrize(
+    ("lines", "rows", "wrong"),
+    [
+        ([b"0 0", b"1 1"], b"ab", []),
+        ([b"0 0", b"0 0"], b"ab", ["output"]),
+        ([b"0 2"], b"ab", ["output"]),
+        ([], b"aab", ["rows-0.txt"]),
+        ([], b"", ["rows-0.txt"]),
+    ],
+)
+def test_what_an_unfinished_program_has_saved_is_judged(lines, rows, wrong):
+    whole = ProgramOutcome([b"0 0", b"0 2", b"1 1"], {"rows-0.txt": b"abc"})
+    earlier = ProgramOutcome([], {"rows-0.txt": b"a"})
+    assert wrong_so_far(ProgramOutcome(lines, {"rows-0.txt": rows}), earlier, whole) == wrong

@@ -1,4 +1,4 @@
-"""See journal/bugs/campaign-can-miss-a-programs-save.md."""
+"""The campaign aims at the faults that it demands."""
 
 import random
 from functools import partial
@@ -9,10 +9,8 @@ import pytest
 
 from tests.campaign.storm import Storm
 
-UNWATCHED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only moves have lanes that watch every job")
 
-
-@pytest.mark.parametrize("purpose", ["move", pytest.param("save", marks=UNWATCHED)])
+@pytest.mark.parametrize("purpose", ["move", "save"])
 def test_a_lane_that_watches_every_job_strikes_a_programs_drain(purpose, tmp_path):
     def drain(_):
         with history.open("a") as lines:
