@@ -7,8 +7,10 @@ Status: open
 **How it shows.** A job of two workers claims one core of two, and always has work. With a save due each second, it got 0.60 of a core in one run on busy cores, where the test demands 0.7.
 Two more runs gave 0.76 and 0.80, and a quiet host [gave 0.80 to 0.84](../one-runtime.md). With no saves it got 0.84, twice.
 
-**Cause.** A save holds the job's ranks, and the time is not made up afterwards. The part that is missing even with no saves has not been traced.
+**Cause.** A save holds the job's ranks, and the time is not made up afterwards. With no saves, the job held 0.92 to 0.95 of a core and its neighbour 1.00, in four runs.
+The rest was idle: one job stood at its barrier, while only one worker of the other could run. Of what the job held, 0.02 to 0.06 went on handing cores over.
+The claims add up to all the cores, so all of that comes out of the job with more slack. This is a replay's way of sharing cores, by turns.
 
-**No fix was tried.**
+**No fix was tried.** Sharing the loss would take it from the urgent job's claim. Leaving a tenth of each machine unclaimed is left to try.
 
 **Test.** `tests/known_issues/test_claims.py`. It demands the whole claim, since 0.7 passes or fails with the host's load.

@@ -69,22 +69,40 @@ async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine)
     machine.audit_cores()
 
 
-@pytest.mark.parametrize(
-    "neighbour",
-    [
-        pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
-        pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
-        pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
-        pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
-    ],
-)
-async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
+async def start_beside(machine, neighbour):
     neighbour = neighbour | {"params": neighbour["params"] | {"helper": "spend"}}
     machine.submit("neighbour", 8, 1.0, speed=10, **neighbour)
     job = machine.submit("job", 2, 1.0, {"helper": "spend", "block_s": 0.02}, lag_s=RELAXED, speed=10)
     await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2 and job.saved)
     await machine.advance(job, 5)
+
+
+WITH_SHORT_ITERATIONS = [
+    pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
+    pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
+]
+
+
+@pytest.mark.alone  # the clock goes on while a busy host runs neither job
+@pytest.mark.parametrize(
+    "neighbour",
+    [
+        *WITH_SHORT_ITERATIONS,
+        pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
+        pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
+    ],
+)
+async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
+    await start_beside(machine, neighbour)
     assert await cores_had(machine, "job", 4) > 0.7
+    machine.audit_cores()
+
+
+@pytest.mark.parametrize("neighbour", WITH_SHORT_ITERATIONS)
+async def test_a_job_keeps_its_part_of_what_a_busy_host_leaves_to_it_and_its_neighbour(machine, neighbour):
+    await start_beside(machine, neighbour)
+    own, others = await asyncio.gather(cores_had(machine, "job", 4), cores_had(machine, "neighbour", 4))
+    assert own > 0.7 * (own + others) / 2
     machine.audit_cores()
 
 
