@@ -11,6 +11,9 @@ All trials ran on four cores of an overloaded host. "Read" means that the verdic
 | A replay's bill was bounded by its job's time, in place of 4 minutes. | Less strict, since a slow job passes. The old bound is back in a second case that runs alone. The busy case stays as it is. |
 | Programs with children were left out for root in Docker. | Less strict, with no reason given. They are back, and pass. |
 | A cluster's start on a full disk was tried only with `state_only`. | Less strict. It is tried with images too, and passes. |
+| A store with room for two checkpoints was tried only with `state_only`. | Less strict. A case with images has the same margin, and passes. |
+| The audit believed an attempt that reported its fast copy lost. | Less strict. Where an injector ran, it demands faults on two holders, or a pause or a cut since the copy was made. |
+| Four tests of leavers' files, and two mutants, went with the code that they tested. | A leaver no longer stores files, so there is no upload to delay: they travel with each rank. A test shrinks a job that has saved nothing, and catches the new `leaver-loses-files`. |
 
 ## The old form fails
 
@@ -40,7 +43,4 @@ These were only read. Each needs more than undoing a change.
 | --- | --- |
 | The `--sharing` campaign has three long jobs and a head start. | Its checks are the same, but the old workload missed its coverage. That falls under [the campaign's open entry](bugs/campaign-can-miss-a-programs-save.md). Short jobs' lack of slack has [the demo's](bugs/t1-demo-test-needs-quiet-cores.md). |
 | `on-a-core` and `cores-fit` leave out floating ranks, and a running rank's work is trimmed by up to a tick. | The trimming is within the clock's error. Floating ranks hold no core, so the old check cannot apply, but nothing audits their use against their claims. |
-| The audit believes an attempt that reports its fast copy lost. | It should demand a recorded fault. |
-| A store with room for two checkpoints is tried only with `state_only`. | A case with images, and as tight a margin. |
-| Four tests of leavers' files, and two mutants, went with the code that they tested. | `tests/data/test_files_in_checkpoints.py` shrinks a live job that writes. No deterministic test delays a leaver's files. |
 | The campaign demands a refusal of `--from` a job with variables, and does not read programs' saved work in mid-run. | The refusal is today's documented behaviour. The check of programs' saved work was never written. |

@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** In Python 3.11, `asyncio.wait_for` swallows a cancellation that comes just as its call ends, and a service is cancelled only once.
 
-**Fix.** The sweeps use `asyncio.timeout`, as do the pings between Garage's launchers, which also run in a loop.
+**Fix.** All code uses `asyncio.timeout`, and the linter forbids the other.
 
 **Test.** `tests/cloud/test_reaper_stops.py`.

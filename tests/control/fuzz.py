@@ -52,7 +52,8 @@ async def _send(address: str, request: bytes) -> tuple[int | None, bytes]:
     reader, writer = await asyncio.open_connection(*split_address(address))
     try:
         writer.write(request)
-        reply = await asyncio.wait_for(reader.read(), PATIENCE_S)
+        async with asyncio.timeout(PATIENCE_S):
+            reply = await reader.read()
     except (TimeoutError, ConnectionError):
         return None, b""
     finally:

@@ -203,7 +203,8 @@ async def test_a_waiting_request_ends_with_its_right(rig: Rig, leaders, path, bo
     waiting = asyncio.create_task(rig.ask("GET", f"/v1/jobs/{job}?wait=60", token=bob))
     await until(lambda: leaders[-1].open_calls)
     await rig.ok("POST", f"/v1/{path}", body)
-    assert (await asyncio.wait_for(waiting, 30))[0] == status
+    async with asyncio.timeout(30):
+        assert (await waiting)[0] == status
 
 
 async def test_a_stream_is_cut_and_never_looks_whole(rig: Rig, monkeypatch) -> None:

@@ -43,7 +43,8 @@ async def test_a_huge_body_is_refused_before_it_is_sent(rig: Rig, token: str, st
     reader, writer = await asyncio.open_connection(*split_address(rig.leader.api))
     head = f"Host: x\r\nAuthorization: Bearer {token}\r\n{api.KEY_HEADER}: k\r\nContent-Length: {1 << 30}"
     writer.write(f"POST /v1/jobs HTTP/1.1\r\n{head}\r\n\r\n".encode())
-    assert status in await asyncio.wait_for(reader.readline(), 10)
+    async with asyncio.timeout(10):
+        assert status in await reader.readline()
     writer.close()
 
 

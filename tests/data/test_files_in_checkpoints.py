@@ -53,6 +53,17 @@ def test_files_are_exact_through_crashes_moves_and_a_cancellation(saving_often, 
     check_books(client, job, tmp_path / "completed", status.iteration, ended=True)
 
 
+def test_leavers_lose_no_file_though_nothing_has_been_saved(start_cluster, tmp_path):
+    with start_cluster(tuning={"save_every_s": 3600}).client() as client:
+        job = client.submit(writers.Bookkeeper, {"until": str(tmp_path / "until")}, workers=4, policy="fixed").id
+        eventually(lambda: client.job(job).iteration > 5)
+        assert client.wait_scaled(job, client.scale(job, 1).key, 100).state == "granted"
+        (tmp_path / "until").touch()
+        status = client.wait(job, 100)
+        assert (status.state, status.rollbacks) == ("completed", 0)
+        check_books(client, job, tmp_path / "completed", status.iteration, ended=True)
+
+
 def test_replaced_contents_leave_the_store(saving_often, tmp_path):
     cluster, client = saving_often
     job = client.submit(writers.Rewriter, policy="fixed").id

@@ -52,7 +52,8 @@ async def _compare_ranks(source, arguments, seed, shortcuts):
         async with (QuickRun if shortcuts else Run)(*command, env={"DRAWN_OUT": f"{top}/found"}, ranks=2) as run:
             try:
                 await run.until_printed()
-                await asyncio.wait_for(_disturb(run, top / "found", random.Random(seed), summary), 240)
+                async with asyncio.timeout(240):
+                    await _disturb(run, top / "found", random.Random(seed), summary)
             except TimeoutError:
                 return Verdict([f"it hangs after {run.output[-300:]}"], summary)
             except Unfit as error:

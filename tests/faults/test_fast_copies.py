@@ -147,6 +147,11 @@ def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_
     attempt = await_new_attempt(scenario, before)
     assert attempt["restore_copy"] is None and attempt["restore"]["iteration"] >= before.saved
     assert_diary_is_right(scenario, tmp_path, rollbacks=2)
+    (forged := tmp_path / "forged").mkdir()
+    history = Forgery(scenario.cluster.history, forged)
+    for fault in history.all("cloud", "fault"):
+        fault["machine"] = "another"
+    assert "with no fault to explain it" in " ".join(audit(history.write()).complaints)
 
 
 def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(start_scenario, tmp_path):

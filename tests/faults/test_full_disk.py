@@ -95,6 +95,18 @@ def test_a_store_with_room_for_two_checkpoints_lets_a_job_finish_and_refuses_a_c
 
 
 @may_mount
+def test_a_store_with_room_for_two_images_and_their_libraries_lets_a_job_save_and_finish(tmp_path):
+    disk = SmallDisk(tmp_path / "disk", 300)  # 138 MiB of libraries, and the margin above on twice 61
+    params = {"iterations": 600, "nap_s": 0.02, "words": 240_000}
+    stores = {"checkpoints": str(disk.folder / "store")}
+    with quick_cluster(tmp_path, tuning=TUNING, stores=stores) as cluster, cluster.client() as client:
+        job, saves = client.submit(Chain, params, workers=2, policy="fixed").id, set()
+        eventually(lambda: saves.add(client.job(job).saved) or len(saves - {None}) > 1, 120)
+        assert client.wait(job, 120).state == "completed"
+        assert client.result(job) == chain.answer(*[31] * 600)
+
+
+@may_mount
 @either_kind
 def test_down_says_that_the_store_is_full_and_does_not_wait_long_for_room(tmp_path, monkeypatch, state_only):
     monkeypatch.setattr(shutdown, "FULL_STORE_S", 1.0)

@@ -86,7 +86,8 @@ async def test_a_rank_whose_parent_is_killed_ends_as_killed():
         parent = int(linux.status_fields(running.rank.pid)[1])
         assert parent != os.getpid()
         os.kill(parent, signal.SIGKILL)
-        assert (await asyncio.wait_for(running.rank.ended, 30)).status == -signal.SIGKILL
+        async with asyncio.timeout(30):
+            assert (await running.rank.ended).status == -signal.SIGKILL
         eventually(lambda: not linux.is_running(running.rank.pid), 30)
 
 

@@ -37,7 +37,9 @@ EtcdMember._differs_from_both_others = never
 async def leading(rig: Rig, **changes: Any) -> AsyncIterator[Leadership]:
     records = open_records(msgspec.structs.replace(rig.stores.records, **changes))
     try:
-        yield await asyncio.wait_for(records.lead("test"), PATIENCE_S)
+        async with asyncio.timeout(PATIENCE_S):
+            leadership = await records.lead("test")
+        yield leadership
     finally:
         await records.close()
 

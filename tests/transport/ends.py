@@ -14,7 +14,11 @@ def on_uvloop(test):
 
     @functools.wraps(test)
     def run(*args, **kwargs):
-        uvloop.run(asyncio.wait_for(test(*args, **kwargs), 50))
+        async def in_time():
+            async with asyncio.timeout(50):
+                await test(*args, **kwargs)
+
+        uvloop.run(in_time())
 
     return run
 

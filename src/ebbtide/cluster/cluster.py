@@ -99,7 +99,8 @@ class Cluster(Handle):
             assert isinstance(spec, SimulatedSpec)
             cloud = SimulatedProvider(spec, self.name)
             try:
-                return (await asyncio.wait_for(cloud.status(), _CLOUD_ANSWERS_S)).warning
+                async with asyncio.timeout(_CLOUD_ANSWERS_S):
+                    return (await cloud.status()).warning
             except (CloudError, TimeoutError):  # the service's own state shows that
                 return None
             finally:

@@ -61,6 +61,16 @@ MUTANTS = [
         (WORKER, "            self._moves.unpack(go.iteration)\n", ""),
     ),
     mutant(
+        "leaver-loses-files",
+        "Switch: a rank takes with it the files that no checkpoint has yet",
+        "tests/data/test_files_in_checkpoints.py::test_leavers_lose_no_file_though_nothing_has_been_saved",
+        (
+            "directory/job_directory.py",
+            "in [*survey.changed, *(entry.path for entry in survey.unchanged)]:",
+            "in [entry.path for entry in survey.unchanged]:",
+        ),
+    ),
+    mutant(
         "release-unacknowledged",
         "Release: a leaver stays until its blocks are acknowledged",
         SEEDS,

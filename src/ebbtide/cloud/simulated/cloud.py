@@ -219,7 +219,8 @@ class Cloud:
             try:
                 self._senders[host](question)
                 with contextlib.suppress(TimeoutError):
-                    return await asyncio.wait_for(answer, timeout_s)
+                    async with asyncio.timeout(timeout_s):
+                        return await answer
             finally:
                 del self._asked[host, question.request]
         return m.Answer(question.request, done=False)

@@ -157,4 +157,5 @@ class Routes:
 
     async def close_links(self, app: web.Application) -> None:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*(socket.close() for socket in list(self._links.values()))), 1.0)
+            async with asyncio.timeout(1.0):
+                await asyncio.gather(*(socket.close() for socket in list(self._links.values())))

@@ -207,7 +207,8 @@ class LeaderTerm:
                 await self.apply(lambda _: self.core.save_logs())
                 await self.committed()
             with contextlib.suppress(TimeoutError):  # a stop must not wait long for a store that is down
-                await asyncio.wait_for(stopped_jobs.store(with_ended=True), deadline - time.monotonic())
+                async with asyncio.timeout(deadline - time.monotonic()):
+                    await stopped_jobs.store(with_ended=True)
         except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 

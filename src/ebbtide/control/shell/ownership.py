@@ -121,7 +121,8 @@ class Ownership:
         if not records and isinstance(self._settings.records, EtcdSpec):
             check = asyncio.to_thread(marks.check_mark, self._blobs, self._settings.deployment)
             try:
-                await asyncio.wait_for(check, _CHECK_EVERY_S)
+                async with asyncio.timeout(_CHECK_EVERY_S):
+                    await check
             except UnmarkedError:
                 return
             except (BlobsError, TimeoutError) as error:

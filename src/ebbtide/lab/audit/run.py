@@ -123,6 +123,8 @@ class _Audit:
                     handoff.judge_dismissal(checks, ended, record)
                 saving.judge_record(checks, job, record, job in damaged, requests.count_resumes(job, record, resumes))
                 saving.judge_attempts(checks, job, record, attempts, job in damaged)
+                if history.by_role["injector"]:
+                    saving.judge_lost_copies(checks, job, record, struck)
                 requests.judge_job(checks, job, record, attempts, granted.get(job, set()))
                 requests.judge_tasks(checks, job, record, [file.head for file in files[job]], starts[job])
                 answers.judge_job(checks, job, record, attempts, results[job], expected.get(job, {}))

@@ -120,6 +120,19 @@ def _judge_copies(checks: Checks, job: str, record: JobRecord) -> None:
                 attempt, saved_at, copy = event["term"], _rank(newest)[0], found
 
 
+def judge_lost_copies(checks: Checks, job: str, record: JobRecord, faults: list[Event]) -> None:
+    """Checks that faults explain each lost copy: they struck two of its holders, or one kept it from being read."""
+    for loss in (event for event in record.events if event["e"] == "copy_lost"):
+        copy = record.copies[loss["key"]]
+        made_at = copy.get("t", 0.0)  # a leader that inherits it does not say
+        earlier = [fault for fault in faults if fault.get("at", fault["t"]) <= loss["t"] and "pid" not in fault]
+        struck = {fault.get("machine") for fault in earlier} & {*copy["holders"]}
+        was_cut_off = any(fault["t"] + fault["for_s"] >= made_at for fault in earlier if fault.get("for_s"))
+        checks["rollback"].expect(
+            len(struck) > 1 or was_cut_off, "job %s lost its copy %s, with no fault to explain it", job, loss["key"]
+        )
+
+
 def judge_takeovers(checks: Checks, events: list[Event]) -> None:
     """Checks that each new leader knew of every unfinished job."""
     known: set[str] = set()

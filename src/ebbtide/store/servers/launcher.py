@@ -251,7 +251,8 @@ async def _stop(server: asyncio.subprocess.Process) -> None:
     with contextlib.suppress(ProcessLookupError):
         server.terminate()
         try:
-            await asyncio.wait_for(server.wait(), STOP_S)
+            async with asyncio.timeout(STOP_S):
+                await server.wait()
         except TimeoutError:
             server.kill()
     await server.wait()
