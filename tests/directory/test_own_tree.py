@@ -10,7 +10,7 @@ import pytest
 from ebbtide.directory.errors import DirectoryError, DiskFull, Fenced, Unmounted
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.snapshot.file_events import END, AtHome, Remove, Write
-from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.blobs import BlobsError, StoreFullError
 from tests.directory.rig import Job
 
 ORIGINS = {
@@ -128,3 +128,15 @@ def test_a_full_disk_under_the_journal_of_files_elsewhere_is_the_machines(tmp_pa
     with pytest.raises(DiskFull, match=r"code\.elsewhere") as raised:
         job.ranks[0].write(tmp_path / "frame", b"")
     assert job.owners[0].blames_machine(raised.value)
+
+
+def test_a_save_that_finds_the_jobs_disk_full_leaves_no_files_in_the_store(tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    job = Job(tmp_path)
+    job.ranks[0].write("log", bytes(1 << 20))
+    monkeypatch.setattr("ebbtide.directory.saving.write_base", refuse)
+    with pytest.raises(BlobsError, match="is full"):
+        job.save()
+    assert sum(job.store.blobs.sizes("jobs/").values()) < 1 << 20

@@ -106,8 +106,8 @@ def store_tree(
 ) -> SavedTree:
     """Fills in `empty`, which has the rank's notes if the tree is its own."""
     past, entries, saved = survey.past, list(survey.unchanged), survey.base.saved
-    if survey.changed or saved is None:
-        with undoing_writes(blobs) as undoable:
+    with undoing_writes(blobs) as undoable:
+        if survey.changed or saved is None:
             added, uses = [], next(iter(decode_uses(empty.uses)), Uses(empty.rank, empty.start))
             with ChunkWriter(undoable, new_key()) as writer:
                 for path in survey.changed:
@@ -119,12 +119,12 @@ def store_tree(
                 entries.append(_with_history(structs.replace(entry, spans=_joined(spans)), uses))
             entries.sort(key=lambda entry: entry.path)
             saved = empty.with_entries(entries, undoable, new_key())
-    try:
-        write_base(past.journal / str(past.since), Base(entries, [], saved))
-    except OSError as error:
-        if is_full(error):  # no write of the job's own has failed, so the checkpoint can wait for room
-            raise BlobsError(f"the disk that holds {past.journal} is full") from error
-        raise
+        try:
+            write_base(past.journal / str(past.since), Base(entries, [], saved))
+        except OSError as error:
+            if is_full(error):  # no write of the job's own has failed, so the checkpoint can wait for room
+                raise BlobsError(f"the disk that holds {past.journal} is full") from error
+            raise
     return structs.replace(empty, listing=saved.listing, streams=saved.streams, size_bytes=saved.size_bytes)
 
 

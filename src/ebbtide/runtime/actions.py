@@ -15,6 +15,7 @@ from ebbtide.protocol.peer import Go, KeepOrder, Move, PeerMessage, Place, Prefe
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.checkpoint import Draft
 from ebbtide.store.manifest import Manifest, Piece
+from ebbtide.store.redundancy import Steps
 
 
 @dataclass(slots=True)
@@ -69,6 +70,7 @@ class StorePart:
     copy_s: float = 0.0
     printed: Mapping[int, int] | None = None  # at a program's end: by rank, the checksum of its standard output
     keep: KeepOrder | None = None  # for a fast copy
+    steps: Steps = field(default_factory=Steps, init=False, repr=False, compare=False)
 
     @property
     def size(self) -> int:

@@ -125,7 +125,12 @@ class S3Spec(Struct, frozen=True, tag="s3", tag_field="kind"):
 
     @property
     def ports(self) -> set[int]:
-        return {url.port or (443 if url.scheme == "https" else 80) for url in map(urlsplit, self.endpoints)}
+        return {host_and_port(endpoint)[1] for endpoint in self.endpoints}
+
+
+def host_and_port(endpoint: str) -> tuple[str, int]:
+    url = urlsplit(endpoint)
+    return url.hostname or "", url.port or (443 if url.scheme == "https" else 80)
 
 
 def check_endpoint(endpoint: str) -> None:

@@ -29,7 +29,7 @@ from numpy.typing import NDArray
 from ebbtide.base.linux import return_free_heap
 from ebbtide.base.memory import fresh_bytes
 from ebbtide.job import values
-from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, Numbers
+from ebbtide.snapshot.image import HASH, PAGE_BYTES, Image, KnownHashes, MappedFile, Numbers
 from ebbtide.store import shared_chunks
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
@@ -39,7 +39,7 @@ from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, 
 from ebbtide.store.manifest import Extent, Piece
 from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
 from ebbtide.store.marks import holds
-from ebbtide.store.redundancy import DamagedError, read_document, undoing_writes, write_document
+from ebbtide.store.redundancy import DamagedError, Steps, read_document, undoing_writes, write_document
 
 # A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
 # more than this many earlier streams, or streams that are this many times as large as its images.
@@ -76,6 +76,12 @@ class ImageWriter:
         """`base_suffix` tells a further try at saving one boundary from the first, since no key is written twice."""
         self._attempt, self._base_suffix = attempt, base_suffix
         self._indexes: dict[str, ImageIndex] = {}  # those last stored, by their checksums, to save reading them
+        self._shared = Steps()
+
+    def share_files(self, checkpoints: CheckpointStore, files: Mapping[str, MappedFile]) -> dict[str, Span]:
+        """Stores them for all jobs, or reads through what another job has stored, but only once for each set."""
+        share = partial(store_for_all_jobs, checkpoints.blobs, checkpoints.job, files.values())
+        return self._shared.once("".join(sorted(files)), share)
 
     def store(
         self,
@@ -84,11 +90,13 @@ class ImageWriter:
         ranks: Mapping[int, SavedRank],
         previous: Iterable[Extent],
         makes_base: bool,
+        steps: Steps | None = None,
     ) -> list[Extent]:
         """Returns the extents of the ranks' images and states.
 
         `previous` must come from the manifest that this checkpoint will follow. The extents of `ranks` are enough.
         `makes_base` is true for exactly one worker of each checkpoint, which must call even if it has no image.
+        A repeat must have the same `steps`.
         """
         known = [index for extent in previous if extent.block in ranks for index in self._index(checkpoints, extent)]
         mapped = {file.sha256: file for rank in ranks.values() for file in rank.image.files}
@@ -99,14 +107,17 @@ class ImageWriter:
             known += _await_base(checkpoints.blobs, base_key, place=max(ranks) // len(ranks))
         new_key, files = partial(checkpoints.new_files_key, iteration, self._attempt), _files_of(known)
         if makes_base and not known:  # files that are mapped later may come and go, so they stay the job's own
-            files = store_for_all_jobs(checkpoints.blobs, checkpoints.job, mapped.values())
-        with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
-            files |= store_for_one_job(blobs, new_key(), [one for one in mapped.values() if one.sha256 not in files])
-            tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
-            indexes = {
-                block: _index_of(ranks[block], rows, streams, files) for block, rows in zip(ranks, tables, strict=True)
-            }
-            extents = self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
+            files = self.share_files(checkpoints, mapped)
+
+        def store_ranks() -> tuple[dict[int, ImageIndex], list[Extent]]:
+            with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
+                own = store_for_one_job(blobs, new_key(), [one for one in mapped.values() if one.sha256 not in files])
+                tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
+                rows = dict(zip(ranks, tables, strict=True))
+                indexes = {block: _index_of(rank, rows[block], streams, files | own) for block, rank in ranks.items()}
+                return indexes, self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
+
+        indexes, extents = (steps or Steps()).once("ranks", store_ranks)
         if makes_base:
             write_document(checkpoints.blobs, base_key, list(indexes.values())[:1] if has_loaded else [])
         self._indexes = {extent.checksum: indexes[extent.block] for extent in extents if extent.kind == "image"}

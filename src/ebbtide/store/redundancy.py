@@ -12,7 +12,7 @@ import contextlib
 import zlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import msgspec
 
@@ -144,6 +144,18 @@ def undoing_writes(blobs: Blobs, on: type[Exception] = Exception) -> Iterator[Bl
         with contextlib.suppress(BlobsError):
             blobs.delete(tracked.written)
         raise
+
+
+class Steps:
+    """The finished steps of a call that may be repeated. A step that ran again would store all its objects again."""
+
+    def __init__(self) -> None:
+        self._results: dict[str, Any] = {}
+
+    def once(self, name: str, step: Callable[[], T]) -> T:
+        if name not in self._results:
+            self._results[name] = step()
+        return cast(T, self._results[name])
 
 
 class _TrackedBlobs:

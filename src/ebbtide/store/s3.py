@@ -43,11 +43,12 @@ from ebbtide.store.blobs import (
     check_key,
     check_prefix,
     check_range,
+    host_and_port,
     is_key,
     mark_keys,
 )
 from ebbtide.store.s3_refusals import Refusal, code_in, describe, refusal_in
-from ebbtide.transport.uploads import UploadWatch
+from ebbtide.transport.uploads import UploadWatch, cut_connections
 
 if TYPE_CHECKING:
     from obstore import GetOptions, GetResult
@@ -60,6 +61,7 @@ DOWNLOADS_AT_ONCE = 4
 _NO_LIMIT = timedelta(days=1)
 _LOOKS = 30  # at an upload's connections, within the time for which it may be silent
 CONNECT_S = 3.0
+PROBE_S = 2.0  # an endpoint is probed while a request waits so long, and has so long to answer each probe
 AVOID_S = 300.0  # an endpoint that has failed; if for ever, restarts would herd all clients onto a few
 SLOW_DOWN_PAUSES_S = 0.1, 0.2, 0.4, 0.8, 1.6, 3.2  # the longest; each is drawn from zero up to that
 _LISTED_AT_ONCE = 1000  # keys in one page of a listing
@@ -69,7 +71,7 @@ _OUTSIDE_SETTING = re.compile(r"AWS_.*|.*_PROXY", re.IGNORECASE)
 _hiding = threading.Lock()
 
 T = TypeVar("T")
-_Use = Literal["requests", "uploads", "single deletes"]  # each needs a client with other settings
+_Use = Literal["requests", "uploads", "single deletes", "probes"]  # each needs a client with other settings
 
 
 class S3Blobs:
@@ -83,6 +85,7 @@ class S3Blobs:
         self._spec = spec
         self._stores: dict[tuple[str, _Use], S3Store] = {}  # made on first use, as each may load certificates
         self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
+        self._probing: set[str] = set()  # the endpoints that are being probed, or have just answered a probe
         # Shuffled, so that a job's workers spread themselves over the endpoints.
         self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), -math.inf)
 
@@ -191,12 +194,45 @@ class S3Blobs:
         long_ago = time.monotonic() - AVOID_S
         for endpoint in sorted(self._failed_at, key=lambda one: max(self._failed_at[one], long_ago)):
             try:
-                return _slowing_down(functools.partial(self._at, endpoint, request))
+                with self._left_if_silent(endpoint):
+                    return _slowing_down(functools.partial(self._at, endpoint, request))
             except (BaseError, OSError, BlobsError, msgspec.DecodeError) as error:
                 self._marked.discard(endpoint)
                 self._failed_at[endpoint] = time.monotonic()
                 errors[endpoint] = error
         raise self._failure(action, errors)
+
+    @contextlib.contextmanager
+    def _left_if_silent(self, endpoint: str) -> Iterator[None]:
+        """A paused server keeps its connections open, and a busy one may rightly take all of `timeout_s`."""
+        with contextlib.ExitStack() as stack:
+            if len(self._failed_at) > 1:
+                watching = asyncio.run_coroutine_threadsafe(self._watch(endpoint), _upload_loop(os.getpid()))
+                stack.callback(watching.cancel)
+            yield
+
+    async def _watch(self, endpoint: str) -> None:
+        while True:
+            await asyncio.sleep(PROBE_S)
+            if endpoint not in self._probing:
+                self._probing.add(endpoint)
+                threading.Thread(target=self._cut_if_silent, args=[endpoint], name="s3-probe", daemon=True).start()
+
+    def _cut_if_silent(self, endpoint: str) -> None:
+        """Another must answer between two of its silences, or the fault may be this host's own."""
+        others = (other for other in self._spec.endpoints if other != endpoint)
+        if not self._answers(endpoint) and any(map(self._answers, others)) and not self._answers(endpoint):
+            cut_connections(*host_and_port(endpoint))
+        time.sleep(PROBE_S / 2)
+        self._probing.discard(endpoint)
+
+    def _answers(self, endpoint: str) -> bool:
+        """The probe has no signature, so a server that runs refuses it at once, without asking a disk or a peer."""
+        try:
+            obstore.get(self._store(endpoint, "probes"), SPACE_KEY)
+        except (BaseError, OSError) as error:
+            return refusal_in(error) is not None
+        return True
 
     def _failure(self, action: str, errors: Mapping[str, Exception]) -> Exception:
         if all(isinstance(error, UnmarkedError) for error in errors.values()):
@@ -239,7 +275,7 @@ class S3Blobs:
             options: ClientConfig = {
                 "allow_http": endpoint.startswith("http://"),
                 "connect_timeout": timedelta(seconds=CONNECT_S),
-                "timeout": _NO_LIMIT,
+                "timeout": timedelta(seconds=PROBE_S) if use == "probes" else _NO_LIMIT,
                 "read_timeout": _NO_LIMIT if use == "uploads" else timedelta(seconds=spec.timeout_s),
             }
             if spec.ca_pem is not None:
@@ -253,6 +289,7 @@ class S3Blobs:
                     region=spec.region,
                     config=_credentials(spec),
                     disable_bulk_delete=use == "single deletes",
+                    skip_signature=use == "probes",
                     client_options=options,
                     # One quick retry covers a connection that had gone stale. After that, try another endpoint.
                     retry_config={

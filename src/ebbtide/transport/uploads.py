@@ -22,6 +22,16 @@ def find_connections(ports: Collection[int], seen: set[str]) -> list[socket.sock
     return found
 
 
+def cut_connections(host: str, port: int) -> None:
+    """Each request that waits on a connection to that server then fails, as if the server had closed it."""
+    with contextlib.suppress(OSError):
+        addresses = {found[4][0] for found in socket.getaddrinfo(host, port)}
+        for connection in find_connections([port], set()):
+            with connection, contextlib.suppress(OSError):
+                if connection.getpeername()[0] in addresses:
+                    connection.shutdown(socket.SHUT_RDWR)
+
+
 def _examine(descriptor: int, name: str, ports: Collection[int]) -> list[socket.socket]:
     """Works on a duplicate, since the owner may close its own at any moment and the number be used again."""
     with contextlib.ExitStack() as stack:

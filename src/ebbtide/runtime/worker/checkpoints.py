@@ -29,7 +29,7 @@ from ebbtide.store.chunks import ChunkReader, in_background
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
 from ebbtide.store.manifest import Extent, KeptRank, Piece
-from ebbtide.store.mapped_files import ChangedFileError, store_for_all_jobs
+from ebbtide.store.mapped_files import ChangedFileError
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, SavedTree
 
@@ -67,7 +67,7 @@ class PartWriter:
         given, mapped = self._kept[1], {}
         if keep.with_mapped and any(copy.rank == 0 for copy in part.copies):
             files = {file.sha256: file for copy in part.copies if copy.saved for file in copy.saved.image.files}
-            mapped = store_for_all_jobs(checkpoints.blobs, checkpoints.job, files.values())
+            mapped = self._images.share_files(checkpoints, files)
         return structs.replace(
             self._store(checkpoints, replace(part, copies=())),
             cpu_s=part.copy_s + given.cpu_s,
@@ -83,12 +83,14 @@ class PartWriter:
         began_at = time.monotonic()
         whole = {copy.rank: copy.saved for copy in part.copies if copy.saved}
         if whole:
-            extents = self._images.store(checkpoints, part.iteration, whole, part.order.previous, makes_base=0 in whole)
+            images = partial(self._images.store, checkpoints, part.iteration, whole, part.order.previous)
+            extents += part.steps.once("images", lambda: images(makes_base=0 in whole, steps=part.steps))
         for copy in part.copies:
             pieces += [] if copy.state is None else [Piece("state", copy.rank, copy.state)]
             pieces += [] if copy.variables is None else [Piece("variables", copy.rank, copy.variables)]
         if sum(piece.data.nbytes for piece in pieces) > part.order.inline_bytes:
-            extents, pieces = extents + checkpoints.store(part.iteration, self._attempt, pieces), []
+            extents += part.steps.once("pieces", partial(checkpoints.store, part.iteration, self._attempt, pieces))
+            pieces = []
         cpu_s, files_began = part.copy_s + time.thread_time() - began, time.monotonic()
         # A job's first images bring its libraries, which no later ones repeat, unless a fast copy has brought them.
         if whole and not part.order.previous and self._kept is None:

@@ -4,9 +4,11 @@ It adds TLS, confirms a write only once that is on disk, and passes on no absenc
 Garage fails each read of an object whose data no node has, which would pass for an outage. The proxy calls it missing.
 """
 
+import asyncio
 import contextlib
+import time
 from collections import deque
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from typing import Protocol
 from xml.sax.saxutils import escape
 
@@ -23,6 +25,9 @@ from ebbtide.store.servers.garage.evidence import NodeState
 from ebbtide.store.servers.garage.layout import Layout
 
 SILENCE_S = 60.0
+UPLOADS_AT_ONCE = 24  # Garage holds most of each in memory. The rest wait in their senders
+SMALL_BYTES = 256 << 10  # an upload of at most this size needs no turn
+SLOW_SENDER_S = 3.0  # an upload gives up its turn, but goes on, once its sender has been awaited for this long in all
 _FAILED_READS = 1000
 _HOP_BY_HOP = {"connection", "keep-alive", "transfer-encoding", "expect"}
 
@@ -59,6 +64,7 @@ class S3Proxy:
 
     def __init__(self, socket: str, nodes: Nodes) -> None:
         self._nodes = nodes
+        self._turns = asyncio.Semaphore(UPLOADS_AT_ONCE)
         self._failed_reads: deque[str] = deque(maxlen=_FAILED_READS)
         self.session = aiohttp.ClientSession(
             connector=aiohttp.UnixConnector(socket, limit=0),
@@ -103,9 +109,13 @@ class S3Proxy:
         return response
 
     async def _write(self, request: web.Request) -> web.StreamResponse:
-        layout = self._nodes.layout()
-        async with await self._forward(request) as answer:
-            body = await answer.read()
+        with contextlib.ExitStack() as turn:
+            if is_large := (request.content_length or 0) > SMALL_BYTES:
+                await self._turns.acquire()
+                turn.callback(self._turns.release)
+            layout = self._nodes.layout()
+            async with await self._forward(request, _body(request, turn.close) if is_large else None) as answer:
+                body = await answer.read()
         # A part is flushed along with the request that completes its upload.
         creates = "uploadId" in request.query if request.method == "POST" else "partNumber" not in request.query
         deletes = request.method == "DELETE" or "delete" in request.query
@@ -139,14 +149,24 @@ class S3Proxy:
             return web.Response(text=await listing.page(read, request.query), content_type="application/xml")
         raise GarageError(reason)
 
-    async def _forward(self, request: web.Request) -> aiohttp.ClientResponse:
+    async def _forward(self, request: web.Request, body: AsyncIterator[bytes] | None = None) -> aiohttp.ClientResponse:
         return await self.session.request(
             request.method,
             URL(f"http://localhost{request.rel_url.raw_path_qs}", encoded=True),  # as signed, byte for byte
             headers=_end_to_end(request.headers),
-            data=request.content if request.body_exists else None,
+            data=(body or request.content) if request.body_exists else None,
             allow_redirects=False,
         )
+
+
+async def _body(request: web.Request, if_slow: Callable[[], None]) -> AsyncIterator[bytes]:
+    patience_s = SLOW_SENDER_S
+    while not request.content.at_eof():
+        began, timer = time.monotonic(), asyncio.get_running_loop().call_later(patience_s, if_slow)
+        data = await request.content.readany()
+        timer.cancel()
+        patience_s -= time.monotonic() - began
+        yield data
 
 
 def _key_of(request: web.Request) -> str:

@@ -45,6 +45,11 @@ NOTE_SERVING_S = 600.0
 log = logging.getLogger(__name__)
 
 
+def _poll_gap_s(began: float) -> float:
+    """A long wait polls seldom, since ten admin calls a second take most of a core from the work that is awaited."""
+    return min(max(POLL_S, (time.monotonic() - began) / 10), 1.0)
+
+
 class GarageNode(Launcher[GarageSettings]):
     """Runs one node of Ebbtide's Garage behind TLS. An empty or old disk is repaired, and hides no object meanwhile."""
 
@@ -417,9 +422,9 @@ class GarageNode(Launcher[GarageSettings]):
         if await self._admin.acknowledged_layout() != version:  # a write may still go to the earlier holders alone
             return False
         # A sync compares Merkle trees, which trail the tables.
-        trailing = {f"{table} Merkle" for table in TABLES}
+        trailing, began = {f"{table} Merkle" for table in TABLES}, time.monotonic()
         while trailing := trailing - {worker.name for worker in await self._admin.workers() if not worker.queue_length}:
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(_poll_gap_s(began))
         self._table_sync = push = TableSync()
         await self._admin.repair("tables")
         while not push.over:
@@ -454,6 +459,7 @@ class GarageNode(Launcher[GarageSettings]):
         """Fills this node with all that the layout gives it. The layout cannot change until every node has done so."""
         async with asyncio.TaskGroup() as group:
             counting = group.create_task(self._count_progress())
+            await self._until(self._fetch_at_full_speed, "waiting for Garage")
             version = await self._have_tables_pushed()
             await self._until(self._lay_out, "syncing the layout")
             self._report = NodeReport(self._report.incarnation, True, layout=version)
@@ -517,7 +523,7 @@ class GarageNode(Launcher[GarageSettings]):
 
     async def _keep_connected(self) -> None:
         """Left to itself, Garage takes up to a minute to find a node again."""
-        dialling: dict[Peer, asyncio.Task[None]] = {}
+        dialling, began = dict[Peer, asyncio.Task[None]](), time.monotonic()
 
         async def dial(peer: Peer) -> None:
             with contextlib.suppress(GarageError):
@@ -532,7 +538,7 @@ class GarageNode(Launcher[GarageSettings]):
                     for peer in self.settings.others:
                         if not cluster.connected(self._ids[peer]) and (peer not in dialling or dialling[peer].done()):
                             dialling[peer] = group.create_task(dial(peer))
-                await asyncio.sleep(1.0 if self.status.ready else 2 * POLL_S)
+                await asyncio.sleep(1.0 if self.status.ready else max(2 * POLL_S, _poll_gap_s(began)))
 
     async def _drop_when_silent(self, peer: Peer) -> None:
         """Garage would keep asking a silent node for over a minute, and wait `rpc_timeout_s` each time."""
@@ -629,15 +635,18 @@ class GarageNode(Launcher[GarageSettings]):
             await self._admin.call("AllowBucketKey", key | rights)
         return False
 
-    async def _fetch_blocks(self) -> bool:
-        """Fetches missing blocks at full speed, since until then some data has one copy too few."""
+    async def _fetch_at_full_speed(self) -> bool:
+        """Garage fetches each block soon after it learns of it, and until then that data has one copy too few."""
         await self._admin.set("resync-tranquility", 0)
         await self._admin.set("resync-worker-count", 8)  # the most that Garage allows; each has one block in flight
+        return True
+
+    async def _fetch_blocks(self) -> bool:
         await self._admin.retry_blocks()
         await self._admin.repair("blocks")
-        quiet_polls = 0
+        quiet_polls, began = 0, time.monotonic()
         while quiet_polls < 3:
-            await asyncio.sleep(POLL_S)
+            await asyncio.sleep(POLL_S if quiet_polls else _poll_gap_s(began))
             workers = [w for w in await self._admin.workers() if w.name.startswith(("Block repair", "Block resync"))]
             quiet_polls = quiet_polls + 1 if all(worker.state in ("idle", "done") for worker in workers) else 0
         missing = await self._admin.missing_blocks()
