@@ -34,7 +34,7 @@ Pages are protected only while the whole rank is frozen. A read with `O_DIRECT` 
 
 **That a page's flag in `pagemap` can be trusted.** Linux 6.13 mended the known fault of `mremap`, so we required that and read the flag. A test changes pages in every way that we
 could think of, and compares each copy with a whole one. At its 22nd turn a page was flagged as protected, and had new contents. Our reading is that `mremap` had joined a moved
-mapping to a watched one, and the kernel had then ceased to watch both and left the flags. We did not confirm that in the kernel's source. Now a page counts only if `PAGEMAP_SCAN`
+mapping to a watched one, and the kernel had then ceased to watch both and left the flags. [That has since been confirmed](bugs/page-is-flagged-as-unwritten.md). Now a page counts only if `PAGEMAP_SCAN`
 says that its mapping is still watched, and all flags are cleared before any is set again. The test has passed since.
 
 **That `PAGEMAP_SCAN` protects only what is asked for.** Given no room for results, it protected absent pages too. They then looked swapped, and the second copy was larger than the first.

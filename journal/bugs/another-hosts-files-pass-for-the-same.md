@@ -1,14 +1,21 @@
 # A moved rank can take another host's file for the one that it knew
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/limits.md#what-changes-at-a-move) admits. Both cases have been reproduced.
 
-**How it shows.** A rank has an outside input of over 64 MiB open. It is restored where the file has other contents, but the same size and time, and reads those with no warning.
+**How it showed.** A rank had an outside input of over 64 MiB open. It was restored where the file had other contents, but the same size and time, and read those with no warning.
 A rank that first loads a library after a move gets the new host's version. Either can change the answer.
 
-**Cause.** A large input is not hashed, to keep saves short. A checkpoint knows nothing of the libraries that a rank has yet to load.
+**Cause.** A large input was not hashed, to keep saves short. A checkpoint knows nothing of the libraries that a rank has yet to load.
 
-**No fix was tried.** Large inputs could be hashed in the background. A job could record each library's hash when any of its ranks first loads it, and refuse another.
+**Fix.** Every input is hashed, a large one in the background. A save waits up to 10 s for that, once. If that is not enough, a file on the host's own disk puts the save off, since only
+a hash can vouch for another host's copy. A file on a file server is the same object everywhere, so its `ctime` stands in, which no program can set.
+Waiting for any hash was rejected: a terabyte that is only sampled would hold the ranks until they counted as stalled. Older images keep the rule that they were saved under.
 
-**Test.** The first two in `tests/known_issues/test_moves.py`.
+**Cost.** Each machine reads each such input once more. With 1 GiB in the page cache, a first capture took 1.09 to 1.14 s against 0.006, and later ones no longer than before (three runs each).
+
+**Still open.** The library. Which file a program will load cannot be known before it asks, and by then its first host may be gone. Only a copy of that whole host would give the same bytes.
+Comparing with what other ranks have loaded misses a library that all load late, and would refuse hosts that differ only in a security update, on which `mpiexec` runs.
+
+**Test.** The first three in `tests/snapshot/test_moves.py`. What is open is in `tests/known_issues/test_moves.py`.

@@ -1,20 +1,20 @@
-# Some ids, counters and bindings still change at a move
+# Some ids, counters and bindings changed at a move
 
-Status: open
+Status: partly fixed
 
-**Found by** an independent tester (a model), from what the manual and the journal admit. Each row has been reproduced, and none gives a warning.
+**Found by** an independent tester (a model), from what the manual and the journal admit. Each row has been reproduced, and none gave a warning.
 
-| after a move | cause |
-| --- | --- |
-| An inode number that the rank knows only from a long listing changes. | Only the last 256 listed names are kept, since each costs every capture a `stat`. |
-| The CPU clock with the raw id -2 starts again. | Ebbtide's own code reads the kernel's figure by it. |
-| `getrusage` counts page faults from zero. | Only its times are carried over. |
-| A program that binds itself to its old cores, with a whole `cpu_set_t`, leaves its worker's. | The message library makes the same call, so it is not traced. |
-| In plain mode, a socket's credentials have the host's process id. | They are not translated. |
-| In plain mode, a robust mutex stays locked when its process ends, so a waiter hangs. | The kernel looks for the host's id in it. |
+| after a move | cause | fix |
+| --- | --- | --- |
+| An inode number that the rank knew only from a long listing changed. | Only the last 256 listed names were kept, since each cost every capture a `stat`. | A capture lists those folders again, which gives all numbers with no `stat`. |
+| The CPU clock with the id -2 started again. | The message library read the kernel's figure by it. | The library marks its calls, and all others stop. |
+| A program that bound itself to its old cores, with a whole `cpu_set_t`, left its worker's. | The library made the same call. | The same. |
+| In plain mode, `SO_PEERCRED` had the host's process id. | It was not translated. | It is. |
+| In plain mode, a robust mutex stayed locked when its process ended. | The kernel looks for the host's id in it. | The tracer puts that in before an exit, a fatal signal or the rank's own SIGKILL. An `exec` stops the rank by name, since it may yet fail. |
 
-[The manual](../../docs/limits.md#what-changes-at-a-move) lists more of the kind, which have no test here. Among them are the order of a listing and the numbers of closed files outside the rank's own folders.
+**Cost.** A capture after a listing of 10,000 names took 15 to 23 ms, against 6 to 8 (three runs each).
 
-**No fix was tried** for these remainders.
+**Still open.** `getrusage` counts page faults from zero, since only its times are carried over. [The manual](../../docs/limits.md#what-changes-at-a-move) lists more of the kind,
+among them the order of a listing and the numbers of closed files outside the rank's own folders.
 
-**Test.** `tests/known_issues/test_moves.py` has one for each row.
+**Test.** `tests/snapshot/test_moves.py` has one for each row. What is open is in `tests/known_issues/test_moves.py`.

@@ -1,15 +1,19 @@
 # Some waits begin again, once, at a save or a move
 
-Status: open
+Status: partly fixed
 
 **Found by** trying each call that blocks, after an independent tester (a model) had found that [a socket's timeout never ended](socket-timeout-never-ends.md).
 
-**How it shows.** The wait ends up to twice as late, and never early. At a move that holds for `usleep` and a relative wait on a futex. At any save it holds for an
-`epoll_wait` of under 128 ms, a terminal's `VTIME`, and a socket's timeout that came through `accept` or `dup`.
+**How it showed.** The wait ended up to twice as late, and never early. At a move that held for `usleep` and a relative wait on a futex.
 
-**Cause.** The kernel does not say when a call began. The filter does not stop these calls at their start, so their time counts from the first stop.
+**Cause.** The kernel does not say when a call began. The filter did not stop these calls at their start, so their time counted from the first stop.
 
-**What is left to try.** Stopping them too would slow every loop that polls with `usleep`, since a filter cannot read its duration, and every read. The thread's last
-turn in `/proc/PID/sched` could belong to an earlier call, which would make a wait short.
+**Fix.** The filter stops every relative sleep that leaves no note of what is left. So that loops which poll do not pay for that, the message library's
+`usleep` and `nanosleep` always ask for the remainder, and its own naps have a mark. Ranks that an earlier release saved lack both, and keep the old rule.
 
-**Test.** `tests/known_issues/test_waits.py`.
+**Cost.** `usleep(1)` takes 58 to 62 µs, against 63 to 70. In a program without the library, such as a static one, it takes 87 to 97 against 62 to 70 (three runs each).
+
+**Still open.** Any save lengthens an `epoll_wait` of under 128 ms, a terminal's `VTIME`, and a socket's timeout that was set through another descriptor, as before `accept` or `dup`.
+A filter sees only a descriptor's number, and a timeout can come through a descriptor of another process. So only a stop at every read would cover them all, and messages between machines would pay for it.
+
+**Test.** `test_a_sleep_that_asks_for_no_remainder_keeps_its_deadline` in `tests/snapshot/test_moves.py`. What is open is in `tests/known_issues/test_waits.py`.

@@ -1,5 +1,6 @@
 import hashlib
 import os
+from types import SimpleNamespace
 
 import pytest
 
@@ -27,8 +28,8 @@ def library(tmp_path):
 
 @pytest.fixture
 def readings(monkeypatch):
-    calls, file_digest = [], hashlib.file_digest
-    monkeypatch.setattr(hashlib, "file_digest", lambda *arguments: calls.append(1) or file_digest(*arguments))
+    calls = []
+    monkeypatch.setattr(known_files, "hashlib", SimpleNamespace(sha256=lambda: calls.append(1) or hashlib.sha256()))
     return calls
 
 
@@ -58,6 +59,6 @@ def test_an_entry_that_a_killed_worker_left_half_written_is_not_believed(library
 def test_a_worker_that_dies_while_it_hashes_holds_up_no_other(library, monkeypatch):
     monkeypatch.setattr(known_files, "_SETTLED_NS", -(10**9))
     with monkeypatch.context() as dying:
-        dying.setattr(hashlib, "file_digest", lambda *_: os._exit(1))
+        dying.setattr(hashlib, "sha256", lambda *_: os._exit(1))
         hash_in_another_worker(library)
     assert hash_of(library) == hashlib.sha256(b"first").hexdigest()

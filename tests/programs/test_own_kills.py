@@ -24,9 +24,15 @@ SCRIPTS = {
 PASSES_IT_ON = {
     "by a handler": "signal.signal(15, die); ready(); time.sleep(100)",
     "by sigwait": "signal.pthread_sigmask(signal.SIG_BLOCK, [15]); ready(); signal.sigwait([15]); die()",
+    "by a signalfd": "taker = signalfd(); ready(); os.read(taker, 256); os.close(taker); unblock(); die()",
+    "by readv": "taker = signalfd(); ready(); os.readv(taker, [bytearray(2), bytearray(200)]); die()",
+    "by sigpending": "block(); ready()\nwhile not signal.sigpending(): time.sleep(0.01)\ndie()",
 }
 READY = """
-import os, pathlib, signal, time
+import ctypes, os, pathlib, signal, time
+def block(): signal.pthread_sigmask(signal.SIG_BLOCK, [15])
+def unblock(): signal.pthread_sigmask(signal.SIG_UNBLOCK, [15])
+def signalfd(): block(); return ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, "little"), 0)
 def ready(): pathlib.Path("/proc/self/comm").write_text("is-ready")
 def die(*_): os.kill(os.getpid(), 9)
 """
@@ -35,6 +41,20 @@ def die(*_): os.kill(os.getpid(), 9)
 @pytest.mark.parametrize("script", SCRIPTS, ids=["kill", "kill -9", "raise", "timeout"])
 def test_a_programs_own_signal_is_its_status(tmp_path, script):
     assert run(program_spec(["sh", "-c", script], 1), tmp_path)[0].status == SCRIPTS[script]
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "signal.pthread_sigmask(signal.SIG_BLOCK, [2]); os.kill(os.getpid(), 15)",
+        "block(); os.kill(os.getpid(), 15); unblock()",
+        "block(); os.kill(os.getpid(), 15); signal.sigwait([15]); os.kill(os.getpid(), 15); unblock()",
+        "taker = signalfd(); os.kill(os.getpid(), 15); os.read(taker, 128); os.kill(os.getpid(), 15); unblock()",
+    ],
+    ids=["another", "the same", "sigwait", "signalfd"],
+)
+def test_a_program_that_kills_itself_while_it_blocks_a_signal_has_that_status(tmp_path, code):
+    assert run(program_spec([sys.executable, "-c", READY + code], 1), tmp_path)[0].status == signal.SIGTERM
 
 
 def ready_rank():

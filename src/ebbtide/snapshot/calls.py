@@ -22,6 +22,7 @@ from ebbtide.snapshot import (
     printing,
     processors,
     remapping,
+    robust_mutexes,
     seccomp,
     table,
     timers,
@@ -54,7 +55,7 @@ _CALLERS_FAULT = errno.ENOENT, errno.EFAULT, errno.ENOTDIR, errno.ENAMETOOLONG, 
 
 def filter_for(tree: Tree) -> bytes:
     stops: list[dict[str, When]] = [file_calls.CHANGES, _RARE_FLAGS, map_origins.STOPS, own_kills.STOPS]
-    stops += [timers.STOPS, processors.LIMIT_STOPS, *interrupted.stops(tree.timed_sockets)]
+    stops += [own_kills.WAITS, timers.STOPS, processors.LIMIT_STOPS, *interrupted.stops(tree)]
     if tree.prints_freely:
         stops.append(printing.STOPS)
     if tree.rewrites_paths:
@@ -64,7 +65,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.restored:
         stops += [
             cpu_time.stops(tree),
-            processors.STOPS,
+            processors.stops(tree),
             dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS),
         ]
     if tree.setup.before_process_end:
@@ -100,9 +101,12 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if redirects and seccomp.stop_from_now_on(task, registers, printing.WRITES):
         return None
     if name == "exit_group" and tree.setup.before_process_end:
-        return tree.setup.before_process_end(task.pid)
+        tree.setup.before_process_end(task.pid)
     if name in own_kills.STOPS:
-        tree.own_kills.on_call(task, name, arguments, tree.tasks, tree.host_id, has_namespace=not tree.plain)
+        killed = tree.own_kills.on_call(task, name, arguments, tree.tasks, tree.host_id, has_namespace=not tree.plain)
+        robust_mutexes.before_end([each for each in tree.tasks.values() if tree.translates_ids and each.pid in killed])
+    if name in own_kills.TAKING_CALLS and tree.own_kills.on_taking(task, name, registers):
+        return None
     if name == "prctl" and as_int(arguments[0]) == table.Prctl.SET_PDEATHSIG:
         tree.own_kills.on_death_signal(task, as_int(arguments[1]))
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
@@ -114,7 +118,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         timers.on_setting(task, arguments)
     elif seccomp.holds(processors.LIMIT_STOPS.get(name, ()), arguments):
         task.if_it_succeeds(lambda _: processors.on_new_limit(tree))
-    elif tree.restored and seccomp.holds(processors.STOPS.get(name, ()), arguments):
+    elif tree.restored and name == "sched_setaffinity" and seccomp.holds(processors.stops(tree)[name], arguments):
         processors.on_binding(task, registers)
     paths = named_paths(tree.view, task, name, arguments)
     if any(tree.is_hidden(path.host) for path in paths):

@@ -21,10 +21,10 @@ from ebbtide.snapshot import (
     limits,
     map_origins,
     pages,
-    plain,
     plain_ids,
     procfs,
     restorable,
+    robust_mutexes,
     runs,
     sample,
     stub,
@@ -114,6 +114,9 @@ class Capture:
                 for _, (area, *_) in itertools.groupby(procfs.areas(pid), _kind):
                     with suppress(OSError, Unsavable):  # that is for the capture to say, if it is still so
                         self._sources.of_mapped_name(area)
+                for number in os.listdir(f"/proc/{pid}/fd"):
+                    with suppress(OSError, Unsavable):
+                        self._sources.foresee_input(pid, int(number))
         if buffer is not None:
             with suppress(OSError, Unsavable):
                 home.save(self._tree.view.home, self._plan)
@@ -215,7 +218,7 @@ class Capture:
                 raise Unsavable(cause=Refusal.STOPPED)
             if task.refusal:
                 raise Unsavable(*task.refusal)
-            if tree.plain and plain.holds_robust_mutex(task):
+            if tree.plain and robust_mutexes.held_by(task):
                 raise Unsavable(cause=Refusal.PLAIN_MUTEX)
 
     def _inner_id(self, tid: int) -> int:

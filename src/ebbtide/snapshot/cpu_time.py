@@ -20,8 +20,8 @@ from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import Registers
 
 NOT_FROM_THE_STUB = Test(2, [x86_64.STUB_MARK], negated=True)
-# Linux's other names for the caller's own clocks. The C library gives out only the process's. The message library reads
-# the thread's and needs no correction, and in older images a Python job's hooks read the process's.
+# Linux's other names for the caller's own clocks. In older images the message library reads the thread's and a Python
+# job's hooks read the process's, with no mark, and need no correction.
 _OWN_THREAD, _OWN_PROCESS = 0xFFFFFFFE, 0xFFFFFFFA
 # The first argument that asks for the process's time, the one for the thread's, and the nanoseconds in a unit.
 _READINGS = {
@@ -31,7 +31,7 @@ _READINGS = {
 STOPS: dict[str, When] = {
     "clock_gettime": [
         [Test(0, _READINGS["clock_gettime"][:2]), NOT_FROM_THE_STUB],
-        [has_any(0, 1 << 31), Test(0, [_OWN_THREAD], negated=True)],  # that of a given process or thread
+        [has_any(0, 1 << 31)],  # that of a given process or thread
     ],
     "getrusage": [[NOT_FROM_THE_STUB], [Test(0, [resource.RUSAGE_CHILDREN & 0xFFFFFFFF])]],
     "times": ALWAYS,
@@ -44,7 +44,7 @@ _STOP_WITHIN_S = 0.05
 
 
 def stops(tree: Tree) -> dict[str, When]:
-    spared = [] if tree.marks_its_readings else [Test(0, [_OWN_PROCESS], negated=True)]
+    spared = [] if tree.marks_its_readings else [Test(0, [_OWN_THREAD, _OWN_PROCESS], negated=True)]
     return STOPS | {"clock_gettime": [[*tests, *spared] for tests in STOPS["clock_gettime"]]}
 
 
@@ -123,7 +123,7 @@ def _patch(tree: Tree, task: Task, name: str, return_address: int) -> None:
     with suppress(FileExistsError, TimeoutError, PermissionError):
         if name == "getrusage" and not x86_64.begins_getrusage(site, task.read):
             return
-        _stop_threads([other for other in tree.threads(task.pid) if other is not task])
+        stop_threads([other for other in tree.threads(task.pid) if other is not task])
         with task.borrowed():
             stub.plant(task)
             write_table(tree, task)
@@ -133,7 +133,7 @@ def _patch(tree: Tree, task: Task, name: str, return_address: int) -> None:
                 vdso.divert_clocks(task)
 
 
-def _stop_threads(threads: list[Task]) -> None:
+def stop_threads(threads: list[Task]) -> None:
     """No thread may run code while it changes. The tracer lets them go on when it comes to their stops."""
     deadline = time.monotonic() + _STOP_WITHIN_S
     for thread in threads:

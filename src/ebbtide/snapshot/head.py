@@ -55,7 +55,8 @@ class KnownFile(Struct, frozen=True, array_like=True):
 
     path: bytes
     version: FileVersion
-    sha256: str  # empty for a large file, which is known by its size and time
+    sha256: str  # empty for a large file on a file server that is not hashed yet, and for any large one in older images
+    must_be_untouched: bool = False  # so that its `ctime`, which no program can set, stands in for a missing hash
 
 
 class NamelessFile(Struct):
@@ -286,7 +287,10 @@ class Head(Struct, kw_only=True):
     stored_inodes: list[tuple[int, int]] = []  # for each of `stored`; see `identities`
     seen_inodes: dict[bytes, tuple[int, int]] = {}  # of the files that it has asked about
     retired_inodes: list[tuple[int, int]] = []  # which no file may get
-    marks_its_readings: bool = False  # of its processor clock; see `cpu_time`
+    marks_its_readings: bool = False  # Ebbtide's code in it marks the calls that must not stop; see `x86_64.STUB_MARK`
+    listed_inodes: dict[
+        bytes, dict[bytes, int]
+    ] = {}  # by folder and name, the numbers in the folders that it has listed
 
     @property
     def main_process(self) -> Process:

@@ -1,7 +1,7 @@
 """A file keeps its device and inode number when its rank moves, and no other file gets them.
 
 The loader knows a library by these, SQLite its database, and `rmtree` the folder that it has just looked at. So an
-image has those of every file that the rank holds, maps or has asked about, and the tracer corrects what `stat` says.
+image has those of every file that the rank holds, maps, has listed or has asked about, and the tracer corrects `stat`.
 """
 
 import itertools
@@ -15,7 +15,6 @@ from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.view import View
 
 _KEPT_ELSEWHERE = 64  # names; a restore does not make those files anew, but a host has its own number for their device
-_KEPT_FROM_LISTINGS = 256  # names; each costs every capture a `stat`, and few programs read a listing's inode numbers
 _NUMBER_BITS = 48  # a file that has got a number that is taken is shown with other bits above these
 
 
@@ -29,14 +28,16 @@ class Identities:
         self._devices: dict[int, int] = {}  # a permutation, so that a new file lies on the device of its old folder
         self._seen: set[str] = set()
         self._seen_elsewhere: dict[str, None] = {}  # the latest last
-        self._listed: dict[str, None] = {}
+        self._listed: set[str] = set()  # folders
 
     def known(self, now: Inode) -> Inode:
         """The identity by which the rank knows a file."""
         if now in self._known:
             return self._known[now]
         device, number = self._devices.get(now[0], now[0]), now[1]
-        shown = ((device, number ^ bits << _NUMBER_BITS) for bits in itertools.chain([0], itertools.count(1 << 14)))
+        if (device, number) not in self._taken:
+            return device, number
+        shown = ((device, number ^ bits << _NUMBER_BITS) for bits in itertools.count(1 << 14))
         return next(each for each in shown if each not in self._taken)
 
     def of(self, path: str) -> Inode:
@@ -47,24 +48,35 @@ class Identities:
         if self._view.mount_of(path):
             self._seen.add(path)
         elif self._view.is_watched(path):
-            _note_latest(self._seen_elsewhere, path, _KEPT_ELSEWHERE)
+            self._seen_elsewhere[path] = self._seen_elsewhere.pop(path, None)
+            if len(self._seen_elsewhere) > _KEPT_ELSEWHERE:
+                del self._seen_elsewhere[next(iter(self._seen_elsewhere))]
 
-    def note_listed(self, path: str) -> None:
-        _note_latest(self._listed, path, _KEPT_FROM_LISTINGS)
+    def note_listed(self, entry: str) -> None:
+        self._listed.add(folder := entry.rpartition("/")[0])
+        self._seen.add(folder)
 
     def note_new_name(self, old: str, new: str) -> None:
         """Before a rename or a link."""
+        if os.path.dirname(old) in self._listed:
+            self.note(new)
         moved = [path for path in self._seen if is_within(path, old)] if os.path.isdir(old) else self._seen & {old}
         for path in moved:
-            self.note(new + path[len(old) :])
+            self.note(renamed := new + path[len(old) :])
+            if path in self._listed:
+                self._listed.add(renamed)
 
     def save(self, head: Head) -> None:
         head.retired_inodes = sorted(self._retired)
-        for path in [*sorted(self._seen), *self._listed, *self._seen_elsewhere]:
+        for path in [*sorted(self._seen), *self._seen_elsewhere]:
             try:
                 head.seen_inodes[os.fsencode(self._view.inside(path))] = self.of(path)
             except OSError:
                 self._seen.discard(path)
+        self._listed &= self._seen
+        for path in sorted(self._listed):
+            numbers = {entry: self.known(now)[1] for entry, now in _inodes_in(path).items()}
+            head.listed_inodes[os.fsencode(self._view.inside(path))] = numbers
 
     def restore(self, head: Head) -> None:
         """For the files that are found by name. The others are passed to `keep`."""
@@ -83,6 +95,12 @@ class Identities:
                     self.keep(now, old)
         kernels, shown = set(self._devices), set(self._devices.values())
         self._devices.update(zip(sorted(shown - kernels), sorted(kernels - shown), strict=True))
+        for name, numbers in head.listed_inodes.items():
+            self._listed.add(path := self._view.outside(os.fsdecode(name)))
+            for entry, now in _inodes_in(path).items():
+                old = head.seen_inodes[name][0], numbers.get(entry, 0)
+                if entry in numbers and now not in self._known and old not in self._taken:
+                    self.keep(now, old)
 
     def keep(self, now: Inode, old: Inode) -> None:
         self._taken.add(old)
@@ -91,7 +109,9 @@ class Identities:
             self._retired.add(old)
 
 
-def _note_latest(paths: dict[str, None], path: str, most: int) -> None:
-    paths[path] = paths.pop(path, None)
-    if len(paths) > most:
-        del paths[next(iter(paths))]
+def _inodes_in(folder: str) -> dict[bytes, Inode]:
+    """Without a `stat` for each."""
+    with suppress(OSError), os.scandir(os.fsencode(folder)) as entries:
+        device = os.stat(folder).st_dev
+        return {entry.name: (device, entry.inode()) for entry in entries}
+    return {}

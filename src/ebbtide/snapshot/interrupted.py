@@ -21,12 +21,13 @@ from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When, has_any
 from ebbtide.snapshot.tree import Tree
-from ebbtide.snapshot.x86_64 import CALL_NAMES, CALL_NUMBERS, SYSCALL, Registers, call_code
+from ebbtide.snapshot.x86_64 import CALL_NAMES, CALL_NUMBERS, STUB_MARK, SYSCALL, Registers, call_code
 
 # Results that only a tracer sees. The kernel makes the call again, or fails it with EINTR if a handler runs.
 _AGAIN_IF_ASKED, _AGAIN, _AGAIN_FOR_THE_REST = -512, -514, -516
 _INTERRUPTED = -errno.EINTR, _AGAIN_IF_ASKED, _AGAIN, _AGAIN_FOR_THE_REST
 _RESTART = CALL_NUMBERS["restart_syscall"]
+_WALL_CLOCKS = time.CLOCK_REALTIME, clocks.MONOTONIC, clocks.BOOT
 _FUTEX_WAITS = 0, 9  # FUTEX_WAIT and FUTEX_WAIT_BITSET
 
 # Which argument has a wait's timeout.
@@ -49,25 +50,34 @@ _TIMED_BY = {
 _SECOND_SOCKET = {"splice": (2, socket.SO_SNDTIMEO), "sendfile": (1, socket.SO_RCVTIMEO)}
 _FINISHED_HERE = {*_TIMESPECS, *_MILLISECONDS, *_COUNTED_DOWN, *transfers.CALLS}
 _FINISHED_HERE |= {"accept", "accept4", "connect", "semop", "fallocate"}
+# These relative sleeps leave no note of what is left. The message library marks its naps.
+_UNCOUNTED: dict[str, When] = {
+    "nanosleep": [[Test(1, [0])]],
+    "clock_nanosleep": [[Test(0, _WALL_CLOCKS), Test(1, [0]), Test(3, [0])]],
+    "futex": [[Test(1, [0], 0x7F), has_any(3, 0xFFFFFFFF), Test(5, [STUB_MARK], negated=True)]],
+}
 _FROM_128_MS, _SIGN = 0x7FFFFF80, 1 << 31
 _MOST_TIMED_SOCKETS, _MOST_STOPPING_CALLS = 32, 400  # the kernel limits the length of a process's filters
 
 
-def stops(timed_sockets: list[int]) -> list[dict[str, When]]:
+def stops(tree: Tree) -> list[dict[str, When]]:
     waits: dict[str, When] = {"setsockopt": [[Test(1, [socket.SOL_SOCKET]), Test(2, list(_TIMED_BY))]]}
     waits |= {name: [[has_any(at, _FROM_128_MS), Test(at, [0], _SIGN)]] for name, at in _MILLISECONDS.items()}
     for name in "rt_sigtimedwait", "epoll_pwait2":
         waits[name] = [[has_any(_TIMESPECS[name], 0xFFFFFFFF)]]
-    on_these: When = [[Test(0, timed_sockets[:_MOST_TIMED_SOCKETS])]]
+    on_these: When = [[Test(0, tree.timed_sockets[:_MOST_TIMED_SOCKETS])]]
     timed = (
         name for names in _TIMED_BY.values() for name in names if table.treatment(name) is table.Treatment.HARMLESS
     )
-    return [waits, dict.fromkeys(timed if timed_sockets else (), on_these)]
+    sleeps = _UNCOUNTED if tree.marks_its_readings else {}
+    return [waits, sleeps, dict.fromkeys(timed if tree.timed_sockets else (), on_these)]
 
 
 def on_call(tree: Tree, task: Task, registers: Registers) -> bool:
-    """At every call that the filter stops. Returns whether it has been put off, so that the task will make it again."""
+    """At every call that the filter stops. Returns whether the tracer is done with it: it sleeps, or is put off."""
     task.entered = (registers.number, *(arguments := registers.arguments)), tree.offsets.now_ns()
+    if seccomp.holds(_UNCOUNTED.get(CALL_NAMES[registers.number], ()), arguments):
+        return True
     if registers.number != CALL_NUMBERS["setsockopt"] or len(task.process.stopping_calls) > _MOST_STOPPING_CALLS:
         return False
     names = _TIMED_BY.get(as_int(arguments[2]), ())
@@ -173,7 +183,7 @@ def _interruption(task: Task, registers: Registers, offsets: clocks.Offsets) -> 
         return note if result == _AGAIN_IF_ASKED and not waits[socket.SO_RCVLOWAT] else None
     if result in (-errno.EINTR, _AGAIN_FOR_THE_REST):
         if (timeout_ns := _timeout_ns(task, name, registers)) is not None:
-            is_the_rest = name.endswith("nanosleep")  # the kernel may have written what is left
+            is_the_rest = name.endswith("nanosleep") and registers.arguments[_TIMESPECS[name] + 1]
             note.deadline_ns = min((offsets.now_ns() if is_the_rest else began_ns) + timeout_ns, 1 << 62)
         return note
     # Once the kernel has wound a call back to make it again, the result's register holds its number.
@@ -267,8 +277,7 @@ def _timeout_ns(task: Task, name: str, registers: Registers) -> int | None:
         return None
     if name == "futex" and arguments[1] & 0x7F:  # only FUTEX_WAIT is relative
         return None
-    on_wall = as_int(arguments[0]) in (time.CLOCK_REALTIME, clocks.MONOTONIC, clocks.BOOT)
-    if name == "clock_nanosleep" and (arguments[1] & 1 or not on_wall):
+    if name == "clock_nanosleep" and (arguments[1] & 1 or as_int(arguments[0]) not in _WALL_CLOCKS):
         return None
     if name.endswith("nanosleep"):  # the kernel has written what is left, if the program asked
         address = arguments[_TIMESPECS[name] + 1] or address

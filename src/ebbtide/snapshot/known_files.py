@@ -5,10 +5,12 @@ A machine's workers are forked from one process that has imported this file, so 
 
 import hashlib
 import io
+import math
 import mmap
 import os
 import threading
 import time
+from contextlib import suppress
 
 import xxhash
 
@@ -18,11 +20,15 @@ from ebbtide.snapshot.image import MappedFile
 _SLOTS, _DIGEST_BYTES, _SLOT_BYTES = 1 << 16, 32, 48
 _AWAITED_BYTES_PER_S = 250e6  # a worker that hashes more slowly than this may have been stopped or killed
 _SETTLED_NS = 3 * 10**9  # a file that has changed more recently could change again, and keep its times
+_PIECE_BYTES = 1 << 20
+SOON_S, _UNASKED_S = 10.0, 120.0
 
 _machines_hashes = mmap.mmap(-1, _SLOTS * _SLOT_BYTES)
 _hashes: dict[FileVersion, str] = {}
 _kept_open: dict[FileVersion, int] = {}
-_hashing = threading.Lock()  # a worker's ranks ask for the same files at the same time
+_wanted_until: dict[FileVersion, float] = {}
+_keeping = threading.Lock()
+_hashing: dict[FileVersion, threading.Lock] = {}  # a worker's ranks ask for the same files at the same time
 
 
 def version(status: os.stat_result) -> FileVersion:
@@ -30,8 +36,27 @@ def version(status: os.stat_result) -> FileVersion:
 
 
 def sha256(path: str, expected: FileVersion) -> str:
+    _wanted_until[expected] = math.inf
+    return _hash(path, expected)
+
+
+def sha256_if_soon(path: str, expected: FileVersion) -> str:
+    """Empty while a large file is still being hashed. That pauses if no save has asked for a while."""
+    _wanted_until[expected] = max(_wanted_until.get(expected, 0), time.monotonic() + _UNASKED_S)
+    if expected not in _hashes and not _hashing.setdefault(expected, threading.Lock()).locked():
+        (thread := threading.Thread(target=_try_to_hash, args=(path, expected), daemon=True)).start()
+        thread.join(SOON_S)
+    return _hashes.get(expected, "")
+
+
+def _try_to_hash(path: str, expected: FileVersion) -> None:
+    with suppress(OSError):
+        _hash(path, expected)
+
+
+def _hash(path: str, expected: FileVersion) -> str:
     if expected not in _hashes:
-        with _hashing, open(_open(path, expected), "rb") as file:
+        with _hashing.setdefault(expected, threading.Lock()), open(_open(path, expected), "rb") as file:
             if expected not in _hashes:
                 _hashes[expected] = _digest(file, expected).hex()
     return _hashes[expected]
@@ -52,7 +77,12 @@ def _digest(file: io.BufferedReader, found: FileVersion) -> bytes:
         return known[:_DIGEST_BYTES]
     if is_settled := time.time_ns() - found.changed_ns > _SETTLED_NS:
         _machines_hashes[slot] = under_way
-    digest = hashlib.file_digest(file, "sha256").digest()
+    hashed = hashlib.sha256()
+    while piece := file.read(_PIECE_BYTES):
+        hashed.update(piece)
+        while time.monotonic() > _wanted_until[found]:
+            time.sleep(0.5)
+    digest = hashed.digest()
     if is_settled and version(os.fstat(file.fileno())) == found:
         _machines_hashes[slot] = entry(digest)
     return digest
@@ -61,7 +91,7 @@ def _digest(file: io.BufferedReader, found: FileVersion) -> bytes:
 def keep(path: str, expected: FileVersion) -> MappedFile:
     """Keeps the file open, so that it can still be stored if it is replaced a moment later."""
     if expected not in _kept_open:
-        with _hashing:
+        with _keeping:
             _kept_open[expected] = _kept_open.get(expected) or _open(path, expected)
     return MappedFile(f"/proc/{os.getpid()}/fd/{_kept_open[expected]}", sha256(path, expected), expected.size)
 
@@ -71,7 +101,8 @@ def is_here(file: KnownFile) -> bool:
     try:
         here = version(os.stat(path))
         if not file.sha256:
-            return (here.size, here.modified_ns) == (file.version.size, file.version.modified_ns)
+            is_untouched = here.changed_ns == file.version.changed_ns or not file.must_be_untouched
+            return is_untouched and (here.size, here.modified_ns) == (file.version.size, file.version.modified_ns)
         if here == file.version:  # the same host, file server or machine image
             _hashes.setdefault(here, file.sha256)
         return here.size == file.version.size and sha256(path, here) == file.sha256

@@ -12,9 +12,11 @@ from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 from ebbtide.base import linux
-from ebbtide.snapshot import procfs
-from ebbtide.snapshot.ptrace import Task, as_int
-from ebbtide.snapshot.seccomp import Test, When
+from ebbtide.snapshot import procfs, seccomp
+from ebbtide.snapshot.ptrace import SIGINFO_BYTES, Task, as_int
+from ebbtide.snapshot.seccomp import ALWAYS, Test, When
+from ebbtide.snapshot.table import DescriptorKind
+from ebbtide.snapshot.x86_64 import Registers
 
 _ENDING = signal.SIGKILL, signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT
 _SIGNAL_AT = {  # which argument
@@ -24,6 +26,11 @@ _SIGNAL_AT = {  # which argument
 _CODE_AND_SENDER = struct.Struct("8xi4xi")
 _SENT_BY_A_PROCESS = 0, -1, -6  # SI_USER, SI_QUEUE and SI_TKILL
 STOPS: dict[str, When] = {name: [[Test(index, _ENDING)]] for name, index in _SIGNAL_AT.items()}
+# These take a signal with no stop for its delivery. Reads stop only in a process that has a signalfd for such a signal.
+WAITS: dict[str, When] = dict.fromkeys(["rt_sigtimedwait", "signalfd", "signalfd4"], ALWAYS)
+READS = "read", "readv", "preadv2"
+TAKING_CALLS = {*WAITS, *READS}
+ENDING_MASK = sum(1 << number - 1 for number in _ENDING)
 
 
 class OwnKills:
@@ -55,10 +62,11 @@ class OwnKills:
         tasks: Mapping[int, Task],
         host_id: Callable[[int], int],
         has_namespace: bool,
-    ) -> None:
+    ) -> set[int]:
+        """Returns the processes that the call sends SIGKILL."""
         target, number = as_int(arguments[0]), as_int(arguments[_SIGNAL_AT[name]])
         if number not in _ENDING:
-            return
+            return set()
         if name == "pidfd_send_signal":
             target = wanted = max(int(procfs.fields(f"/proc/{task.tid}/fdinfo/{target}").get("Pid", 1)), 1)
         else:
@@ -77,12 +85,33 @@ class OwnKills:
         if target <= 0:
             self._under_way[task] = reaches, number
             task.at_return.append(lambda _: self._on_return(task))
-        # With one of them blocked, the sender may be passing on a signal that it has taken unseen, by `sigwait`.
-        blocked = int(task.status()["SigBlk"], 16)
+        # The sender may be passing on a signal that it has only seen to be pending.
+        pending = (info[0] for of_process in (True, False) for info in task.pending_signals(of_process))
+        self._has_foreign |= any(one in _ENDING and (task.pid, one) not in self._sent for one in pending)
         for pid in receivers:
             self._aimed.setdefault(pid, set()).add(number)
-            if not any(blocked >> (one - 1) & 1 for one in _ENDING):
-                self._sent[pid, number] += 1
+            self._sent[pid, number] += 1
+        return receivers if number == signal.SIGKILL else set()
+
+    def on_taking(self, task: Task, name: str, registers: Registers) -> bool:
+        """Returns whether the call has been put off, so that the task will make it again."""
+        first, address, count, *_ = registers.arguments
+
+        def note(result: int) -> None:
+            spans = (
+                [] if name not in READS else [(address, result)] if name == "read" else task.read_spans(address, count)
+            )
+            numbers = b"".join(task.read(*span) for span in spans)[:result:SIGINFO_BYTES] if spans else [result]
+            for number in filter(_ENDING.__contains__, numbers):
+                self._on_arrival(task.pid, number, is_from_within=True)
+
+        if name.startswith("signalfd"):
+            return bool(task.read_words(address, 1)[0] & ENDING_MASK) and seccomp.stop_from_now_on(
+                task, registers, READS
+            )
+        if name not in READS or task.descriptor_name(first) == DescriptorKind.SIGNALFD.value:
+            task.if_it_succeeds(note)
+        return False
 
     def _on_return(self, sender: Task) -> None:
         self._under_way.pop(sender, None)

@@ -12,7 +12,7 @@ import socket
 import struct
 from contextlib import suppress
 
-from ebbtide.snapshot import clocks, cpu_time, plain_ids, procfs, seccomp, stub, vdso
+from ebbtide.snapshot import clocks, cpu_time, plain_ids, procfs, robust_mutexes, seccomp, stub, vdso
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.path_calls import PATH_CALLS, UNIX_FAMILY, NamedPath, named_paths, open_flags
@@ -27,6 +27,7 @@ from ebbtide.snapshot.x86_64 import Registers
 _FUTEX_COMMAND, _FUTEX_REALTIME, _FUTEX_WAIT_BITSET = 0x7F, 0x100, 9
 _FUTEX_INHERITING = 6, 7, 8, 11, 12, 13  # their words hold the host's thread ids
 _ABSOLUTE = 1
+_MOVED_WITH_A_MUTEX = f"the rank has been moved, and now {Refusal.PLAIN_MUTEX.value}"
 _INTERPRETER = re.compile(rb"#![ \t]*([^ \t\n\0]+)[ \t]*([^\n\0]*)")
 _SCRIPT_LINE_BYTES, _MOST_INTERPRETERS = 255, 5
 
@@ -39,7 +40,7 @@ ONCE_RESTORED: dict[str, When] = {
     "futex": [[Test(1, [_FUTEX_WAIT_BITSET], _FUTEX_COMMAND | _FUTEX_REALTIME), has_any(3, 0xFFFFFFFF)]],
     "clock_gettime": [[Test(0, clocks.SHIFTED), cpu_time.NOT_FROM_THE_STUB]],
     **{name: [[has_any(1, _ABSOLUTE)]] for name in ("clock_nanosleep", "timer_settime", "timerfd_settime")},
-    **dict.fromkeys(["futex_waitv", "exit"], ALWAYS),
+    **dict.fromkeys(["futex_waitv", "exit", "exit_group"], ALWAYS),
 }
 
 
@@ -47,6 +48,8 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers, paths: list
     arguments = registers.arguments
     if tree.restored and not paths:
         plain_ids.on_call(tree, task, name, registers)
+    if tree.restored and name.startswith("execve") and robust_mutexes.held_by(task):  # the call may yet fail
+        raise CannotGoOn(_MOVED_WITH_A_MUTEX)
     if paths:
         _translate_paths(tree, task, name, registers, paths)
     elif name == "getcwd":
@@ -57,11 +60,11 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers, paths: list
         _translate_receiver(tree, task, name, registers)
     elif name == "clock_gettime" and (offset_ns := tree.offsets.of(as_int(arguments[0]))):
         task.if_it_succeeds(lambda _: cpu_time.add(task, arguments[1], offset_ns))
-    elif (name == "futex" and arguments[1] & _FUTEX_COMMAND in _FUTEX_INHERITING) or (
-        name == "exit" and holds_robust_mutex(task)
-    ):
+    elif tree.restored and name.startswith("exit"):
+        robust_mutexes.before_end([task] if name == "exit" else tree.threads(task.pid))
+    elif name == "futex" and arguments[1] & _FUTEX_COMMAND in _FUTEX_INHERITING:
         if tree.restored:
-            raise CannotGoOn(f"the rank has been moved, and now {Refusal.PLAIN_MUTEX.value}")
+            raise CannotGoOn(_MOVED_WITH_A_MUTEX)
         tree.refusal = "", Refusal.PLAIN_MUTEX
     elif deadline := _deadline(task, name, arguments):
         index, clock = deadline
@@ -101,11 +104,6 @@ def socket_address(tree: Tree, path: str) -> bytes:
     """
     tree.view.aliases[alias := f"/proc/./{tree.init.tid}/cwd"] = HOME  # the dot sets it apart from the rank's own ids
     return os.fsencode(alias + path[len(tree.view.home) :])
-
-
-def holds_robust_mutex(task: Task) -> bool:
-    head = task.robust_list()
-    return bool(head) and task.read_words(head, 1)[0] != head
 
 
 def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, paths: list[NamedPath]) -> None:

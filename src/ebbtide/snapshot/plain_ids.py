@@ -8,6 +8,7 @@ lets pass, and that takes or gives an id.
 import os
 import re
 import signal
+import socket
 import struct
 import tempfile
 from collections.abc import Callable
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from ebbtide.snapshot import procfs, seccomp
 from ebbtide.snapshot.cpu_time import NOT_FROM_THE_STUB
 from ebbtide.snapshot.errors import CannotGoOn
+from ebbtide.snapshot.own_kills import READS
 from ebbtide.snapshot.ptrace import SIGINFO_BYTES, Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
 from ebbtide.snapshot.table import Clone, DescriptorKind
@@ -49,9 +51,9 @@ STOPS: dict[str, When] = {
     **dict.fromkeys(_TAKES_CLOCK, ((has_any(0, 1 << 31),),)),
     **dict.fromkeys(["timer_create", "capget", "getdents64", "signalfd", "signalfd4"], ALWAYS),
     **dict.fromkeys(["getpid", "gettid"], ((NOT_FROM_THE_STUB,),)),
+    "getsockopt": [[Test(1, [socket.SOL_SOCKET]), Test(2, [socket.SO_PEERCRED])]],
     "fcntl": [[Test(1, [*_FCNTL_GIVES_ID_AT, _F_SETOWN, _F_SETOWN_EX])]],
 }
-WITH_A_SIGNALFD: dict[str, When] = dict.fromkeys(["read", "readv", "preadv2"], ALWAYS)
 
 
 def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
@@ -63,9 +65,11 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         task.if_it_succeeds(lambda _: _translate_signal(tree, task, address, _SENDER_AT))
     elif name == "fcntl" and (offset := _FCNTL_GIVES_ID_AT.get(as_int(arguments[1]))):
         task.if_it_succeeds(lambda _: _translate_in_memory(tree, task, arguments[2] + offset))
+    elif name == "getsockopt" and struct.unpack("i", task.read(arguments[4], 4))[0] >= 4:
+        task.if_it_succeeds(lambda _: _translate_in_memory(tree, task, arguments[3]))
     elif name.startswith("signalfd"):
-        seccomp.stop_from_now_on(task, registers, list(WITH_A_SIGNALFD))
-    elif name in WITH_A_SIGNALFD and task.descriptor_name(arguments[0]) == DescriptorKind.SIGNALFD.value:
+        seccomp.stop_from_now_on(task, registers, READS)
+    elif name in READS and task.descriptor_name(arguments[0]) == DescriptorKind.SIGNALFD.value:
         _translate_signalfd(tree, task, name, arguments[1])
     elif name == "getdents64" and _LISTS_IDS.fullmatch(task.descriptor_name(arguments[0])):
         _translate_listing(tree, task, registers)

@@ -12,18 +12,20 @@ from ebbtide.snapshot import cpu_time
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When, has_any
 from ebbtide.snapshot.tree import Tree
-from ebbtide.snapshot.x86_64 import Registers
+from ebbtide.snapshot.x86_64 import STUB_MARK, Registers
 
 _CPU_SET_BYTES, _LARGEST_SET_BYTES = 128, 1024
 _LOOK_EVERY_S = 0.2
-STOPS: dict[str, When] = {
-    # The message library moves its own thread among cores that the worker allows, with a whole `cpu_set_t`.
-    "sched_setaffinity": [[has_any(0, 0xFFFFFFFF)], [Test(1, [_CPU_SET_BYTES], negated=True)]],
-}
 LIMIT_STOPS: dict[str, When] = {
     "setrlimit": [[Test(0, [resource.RLIMIT_CPU])]],
     "prlimit64": [[Test(1, [resource.RLIMIT_CPU])]],
 }
+
+
+def stops(tree: Tree) -> dict[str, When]:
+    """The message library moves its own thread among cores that the worker allows. Older ones do so with no mark."""
+    unmarked = [[Test(3, [STUB_MARK], negated=True)]] if tree.marks_its_readings else []
+    return {"sched_setaffinity": [[has_any(0, 0xFFFFFFFF)], [Test(1, [_CPU_SET_BYTES], negated=True)], *unmarked]}
 
 
 def on_binding(task: Task, registers: Registers) -> None:

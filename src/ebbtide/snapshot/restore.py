@@ -21,6 +21,7 @@ from ebbtide.snapshot import (
     limits,
     lost_programs,
     map_origins,
+    own_kills,
     plain_ids,
     printing,
     procfs,
@@ -131,8 +132,9 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     if any(lost_programs.source(process, stand_ins) for process in head.processes):
         tree.restored_stops.append("execve")
     tree.tick_offset = head.ticks - syscall("times")
-    if tree.plain and any(isinstance(file.state, SignalFd) for file in head.open_files):
-        tree.restored_stops += plain_ids.WITH_A_SIGNALFD
+    masks = (file.state.mask for file in head.open_files if isinstance(file.state, SignalFd))
+    if any(tree.plain or mask & own_kills.ENDING_MASK for mask in masks):
+        tree.restored_stops += own_kills.READS
 
 
 def _prints_to_its_worker(head: Head, process: Process) -> bool:

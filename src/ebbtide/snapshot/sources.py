@@ -34,9 +34,9 @@ _PAGES_AT_ONCE = 1 << 16
 _DELETED = re.compile(r"( \(deleted\)|/\.nfs[0-9a-f]{24})$")  # NFS renames a deleted file that is still open
 _NEVER_NAMED = re.compile(r"/#\d+ \(deleted\)$")  # made with O_TMPFILE
 _MAYMOVE, _FIXED, _DONTUNMAP = 1, 2, 4  # flags of `mremap`
-# The file systems on which no other host can go on using a deleted file: ext4, XFS, Btrfs, ZFS, F2FS, tmpfs, overlayfs,
-# and NFS, where that fails with ESTALE.
-_OF_ONE_HOST = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010, 0x01021994, 0x794C7630, 0x6969
+# The types of ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
+_LOCAL = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010, 0x01021994, 0x794C7630
+_OF_ONE_HOST = *_LOCAL, 0x6969  # no other host can go on using a deleted file; on NFS that fails with ESTALE
 
 
 class Sources:
@@ -74,6 +74,12 @@ class Sources:
                 file.folder = os.fsencode(os.path.dirname(self._tree.view.read_proc_link(link)))
             file.attributes = stat.S_IMODE(status.st_mode), status.st_mtime_ns
         return source
+
+    def foresee_input(self, pid: int, number: int) -> None:
+        """For a descriptor of a running process."""
+        path = self._tree.view.from_kernel(os.readlink(f"/proc/{pid}/fd/{number}"))
+        if self._tree.view.is_watched(path) and not self._goes_with_the_machine(path):
+            self._named(path, bool(procfs.position_and_flags(pid, number)[1] & (os.O_WRONLY | os.O_RDWR)))
 
     def of_named_pipe(self, name: str, inode: Inode) -> bytes:
         """Its path, unless that has been removed."""
@@ -222,8 +228,11 @@ class Sources:
         if not writes and not self._tree.view.mount_of(path):
             version = known_files.version(status := os.stat(path))
             if stat.S_ISREG(status.st_mode) and version.modified_ns < self._tree.started_ns:
-                sha256 = known_files.sha256(path, version) if version.size <= LARGEST_HASHED_INPUT_BYTES else ""
-                self._head.inputs.append(KnownFile(os.fsencode(path), version, sha256))
+                is_large = version.size > LARGEST_HASHED_INPUT_BYTES
+                sha256 = (known_files.sha256_if_soon if is_large else known_files.sha256)(path, version)
+                if not sha256 and _file_system(path) in _LOCAL:  # only a hash can vouch for another host's copy
+                    raise Unsavable(path, Refusal.UNHASHED)
+                self._head.inputs.append(KnownFile(os.fsencode(path), version, sha256, must_be_untouched=not sha256))
         return Named(os.fsencode(self._tree.view.inside(path)))
 
     def _without_name(self, name: str, inode: Inode, writes: bool, if_open: os.stat_result | None = None) -> Nameless:

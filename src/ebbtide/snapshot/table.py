@@ -157,6 +157,7 @@ class Refusal(enum.Enum):
     MAIN_THREAD_ENDED = "a process's main thread has ended before the others"
     STOPPED = "a process has been stopped by a signal"
     BUSY = "it does not come to rest"
+    UNHASHED = "a large input is still being hashed"
     UNREADABLE = "reading it failed"
     UNRESTORABLE = "it could not be restored"
     PLAIN_MUTEX = "it uses a robust or priority-inheriting mutex, and this host allows no namespaces"

@@ -26,6 +26,7 @@ from ebbtide.snapshot import (
     plain_ids,
     processors,
     procfs,
+    robust_mutexes,
     vdso,
 )
 from ebbtide.snapshot.errors import RankGone, Unsavable
@@ -261,6 +262,8 @@ class Tracer:
                 self._on_bus_error(task)
             if tree.translates_ids:
                 task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
+                if robust_mutexes.is_fatal(task, number):
+                    robust_mutexes.before_end(tree.threads(task.pid))
         if (self._freezing and not task.vforked) or task.is_overdue:
             task.interrupt()
         task.resume(deliver)

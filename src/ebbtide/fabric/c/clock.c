@@ -6,7 +6,9 @@
  * would have taken under mpiexec, wherever its ranks are. No result depends on it. See journal/fixed-size-clock.md.
  */
 #include "fabric.h"
+#include <sys/syscall.h>
 #include <time.h>
+#include <unistd.h>
 
 enum {
     CALL_NS = 100,                /* for the sender of a message, and again for its receiver */
@@ -23,9 +25,6 @@ enum {
     LONGEST_INTERRUPT_NS = MILLISECOND, INTERRUPT_CREDIT = 8, MOST_CREDIT = 3 * INTERRUPT_CREDIT,
 };
 
-/* The kernel's other name for CLOCK_THREAD_CPUTIME_ID. At the usual one, the tracer stops a restored rank. */
-enum { THREAD_CLOCK = -2 };
-
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
@@ -39,7 +38,8 @@ static int64_t network_free_ns; /* when the rank's last message to another machi
 
 static int64_t read_clock(clockid_t which) {
     struct timespec time;
-    clock_gettime(which, &time);
+    if (which == CLOCK_MONOTONIC) clock_gettime(which, &time);
+    else syscall(SYS_clock_gettime, which, &time, UNSTOPPED);
     return time.tv_sec * SECOND + time.tv_nsec;
 }
 
@@ -54,7 +54,7 @@ static struct lap end_lap(enum activity activity) {
     int64_t time_ns = now_ns(), wall_ns = time_ns - thread.wall_ns;
     int64_t cpu_ns = activity == WAIT && settings.crowded ? smaller(wall_ns, YIELD_NS) : wall_ns;
     if (activity == PROGRAM ? wall_ns >= SHORTEST_SLEEP_NS : time_ns - thread.read_at_ns >= SHORT_LAP_NS) {
-        int64_t reading_ns = read_clock(THREAD_CLOCK);
+        int64_t reading_ns = read_clock(CLOCK_THREAD_CPUTIME_ID);
         if (reading_ns < thread.reading_ns) thread.cpu_ns = 0; /* a restored thread starts again from zero */
         cpu_ns = reading_ns - thread.cpu_ns;
         thread.reading_ns = reading_ns;

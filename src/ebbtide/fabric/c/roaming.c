@@ -6,6 +6,8 @@
  */
 #include "fabric.h"
 #include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 enum { WORTH_A_MOVE_NS = 100 * MICROSECOND }; /* about what one takes */
 
@@ -64,7 +66,7 @@ static void move_to(int cpu) {
     clock_enter();
     start_on(cpu); /* or it would be marked again while the rank is on its way */
     unlock();
-    sched_setaffinity(0, sizeof only, &only);
+    syscall(SYS_sched_setaffinity, 0, sizeof only, &only, UNSTOPPED);
     lock();
     clock_leave(false);
 }

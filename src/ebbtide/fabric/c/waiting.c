@@ -72,7 +72,7 @@ static bool nap(int64_t nanoseconds) {
     if (!has_moved && !has_news() && !is_lock_wanted()) {
         box->counters.awaited = awaited_receive().peer;
         box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
-        if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time);
+        if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time, NULL, UNSTOPPED);
         else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
         box->counters.idle_ns = 0; /* MPI may end the wait for a reason of its own, and we would not hear of that */
     }
@@ -86,6 +86,14 @@ EXPORT int sched_yield(void) {
     skips_yield = false;
     return 0;
 }
+
+/* The tracer stops a sleep at its start, unless the kernel has somewhere to note what is left of it. */
+EXPORT int nanosleep(const struct timespec* time, struct timespec* left) {
+    int error = clock_nanosleep(CLOCK_REALTIME, 0, time, left ?: &(struct timespec){0});
+    return error ? (errno = error, -1) : 0;
+}
+
+EXPORT int usleep(useconds_t time) { return nanosleep(&(struct timespec){time / 1000000, time % 1000000 * 1000}, NULL); }
 
 /* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
 static bool yield(void) {

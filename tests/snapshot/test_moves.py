@@ -1,0 +1,181 @@
+"""A rank finds nothing changed after a move, or else its new host refuses it."""
+
+import os
+import sys
+import threading
+import time
+
+import pytest
+
+from ebbtide.base import linux
+from ebbtide.snapshot import head, known_files, sources
+from ebbtide.snapshot.errors import Unfit, Unsavable
+from ebbtide.snapshot.fitness import check_fit
+from ebbtide.snapshot.setup import Mode
+from ebbtide.snapshot.sources import LARGEST_HASHED_INPUT_BYTES
+from tests.conftest import eventually
+from tests.known_issues.shown import expect
+from tests.snapshot.rig import Run
+
+PROGRAM = """
+import ctypes, mmap, os, resource, socket, time
+libc = ctypes.CDLL(None)
+{before}
+print("ready", flush=True)
+while not os.path.exists(os.environ["GATE"]): time.sleep(0.02)
+{after}
+"""
+
+
+async def printed(before, after, on_the_way, **setup):
+    """Moves the rank between the two parts, unless `on_the_way` is None."""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=before, after=after), **setup) as run:
+        await run.until_printed()
+        if on_the_way:
+            saved = await run.save()
+            on_the_way()
+            await run.restore(*saved)
+        return await run.finish()
+
+
+async def expect_no_difference(before, after, on_the_way=lambda: None, **setup):
+    unmoved = await printed(before, after, None, **setup)
+    try:
+        moved = await printed(before, after, on_the_way, **setup)
+    except Unfit:  # the host has refused the rank by name
+        return
+    expect(moved == unmoved, f"{moved} after a move, and {unmoved} with none")
+
+
+def install(path, first):
+    with path.open("wb") as file:
+        file.write(first)
+        file.truncate(LARGEST_HASHED_INPUT_BYTES + 1)
+    os.utime(path, (1, 1))
+
+
+def reading(path):
+    install(path, b"old")
+    return Run(sys.executable, "-c", PROGRAM.format(before=f"file = open('{path}', 'rb')", after="print(file.read(3))"))
+
+
+async def test_a_rank_reads_on_in_a_true_copy_of_a_large_input_and_not_in_another_of_its_size_and_time(tmp_path):
+    async with reading(mesh := tmp_path / "mesh") as run:
+        await run.until_printed()
+        foreseen, saved = await run.rank.prepare(None), await run.save()
+        install(mesh, b"new")
+        with pytest.raises(Unfit, match="mesh"):
+            await run.restore(*saved)
+        with pytest.raises(Unfit, match="mesh"):
+            check_fit(foreseen.head)
+        install(mesh, b"old")
+        await run.restore(*saved)
+        assert await run.finish() == "b'old'"
+
+
+@pytest.fixture
+def may_hash(monkeypatch):
+    def when_allowed(*arguments):
+        event.wait()
+        try_to_hash(*arguments)
+
+    event, try_to_hash = threading.Event(), known_files._try_to_hash
+    monkeypatch.setattr(known_files, "_try_to_hash", when_allowed)
+    monkeypatch.setattr(known_files, "SOON_S", 0)
+    yield event
+    event.set()
+
+
+async def test_a_rank_runs_on_while_its_hosts_copy_of_a_huge_input_is_hashed(tmp_path, may_hash):
+    async with reading(mesh := tmp_path / "mesh") as run:
+        await run.until_printed()
+        with pytest.raises(Unsavable, match="still being hashed"):
+            await run.save()
+        may_hash.set()
+        eventually(lambda: known_files.version(mesh.stat()) in known_files._hashes)
+        await run.move()
+        assert await run.finish() == "b'old'"
+
+
+async def test_an_unhashed_input_on_a_file_server_must_be_untouched(tmp_path, may_hash, monkeypatch):
+    monkeypatch.setattr(sources, "_LOCAL", ())
+    async with reading(mesh := tmp_path / "mesh") as run:
+        await run.until_printed()
+        await run.move()
+        saved = await run.save()
+        install(mesh, b"new")
+        with pytest.raises(Unfit, match="mesh"):
+            await run.restore(*saved)
+
+
+async def test_the_inode_numbers_of_a_long_listing_hold_after_a_move():
+    listing = "{entry.name: entry.inode() for entry in os.scandir()}"
+    before = f"for n in range(600): os.close(os.open(str(n), os.O_CREAT))\nlisted = {listing}"
+    code = PROGRAM.format(
+        before=before, after=f"print(listed == {listing} == {{n: os.stat(n).st_ino for n in listed}})"
+    )
+    async with Run(sys.executable, "-c", code) as run:
+        await run.until_printed()
+        await run.move()
+        await run.move()
+        assert await run.finish() == "True"
+
+
+async def test_the_cpu_clock_with_the_id_minus_2_goes_on_after_a_move():
+    await expect_no_difference("while time.clock_gettime(-2) < 1.5: pass", "print(time.clock_gettime(-2) >= 1.5)")
+
+
+async def test_a_sockets_peer_has_its_own_id_after_a_move_in_plain_mode():
+    after = "print(socket.socketpair()[0].getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED) == os.getpid())"
+    await expect_no_difference("", after, mode=Mode.PLAIN)
+
+
+@pytest.mark.parametrize("end", ["os._exit(0)", "libc.syscall(60, 0)", "libc.abort()", "os.kill(os.getpid(), 9)"])
+async def test_a_robust_mutex_is_freed_when_its_process_ends_after_a_move_in_plain_mode(end):
+    before = f"""
+shared, kind = mmap.mmap(-1, 4096), ctypes.create_string_buffer(8)
+mutex = (ctypes.c_char * 64).from_buffer(shared)
+if not os.fork():
+    while not shared[100]: time.sleep(0.02)
+    libc.pthread_mutex_lock(mutex), {end}
+"""
+    after = """
+libc.pthread_mutexattr_init(kind), libc.pthread_mutexattr_setpshared(kind, 1), libc.pthread_mutexattr_setrobust(kind, 1)
+libc.pthread_mutex_init(mutex, kind)
+shared[100] = 1
+os.wait()
+print(os.strerror(libc.pthread_mutex_trylock(mutex)))
+"""
+    await expect_no_difference(before, after, mode=Mode.PLAIN)
+
+
+async def test_a_moved_rank_that_binds_itself_to_its_old_cores_keeps_to_its_workers():
+    cores = os.sched_getaffinity(0)
+    before = "libc.sched_getaffinity(0, 128, old := ctypes.create_string_buffer(128))"
+    after = "libc.sched_setaffinity(0, 128, old); print(len(os.sched_getaffinity(0)))"
+    try:
+        count = await printed(before, after, lambda: os.sched_setaffinity(0, {min(cores)}))
+    finally:
+        os.sched_setaffinity(0, cores)
+    expect(count == "1", f"it has {count} cores, and its worker has one")
+
+
+SLEEPS = {
+    "usleep": "libc.usleep(1_000_000_000)",
+    "nanosleep": "libc.syscall(35, long, None)",
+    "futex": "libc.syscall(202, bytes(4), 128, 0, long)",
+}
+
+
+@pytest.mark.parametrize("mode", ["namespaces", "plain"])
+@pytest.mark.parametrize("call", SLEEPS)
+async def test_a_sleep_that_asks_for_no_remainder_keeps_its_deadline(call, mode):
+    code = f"long = (ctypes.c_long * 2)(1000)\nprint('ready', flush=True)\n{SLEEPS[call]}"
+    async with Run(sys.executable, "-c", PROGRAM.format(before=code, after=""), mode=Mode(mode)) as run:
+        await run.until_printed()
+        eventually(lambda: linux.is_asleep(run.rank.pid))
+        latest_ns, deadlines = time.monotonic_ns() + 1000 * 10**9, set()
+        for _ in range(2):
+            await run.restore(*(saved := await run.save()))
+            deadlines.add(head.decode(saved[0].head).main_process.threads[0].unfinished.deadline_ns)
+        assert len(deadlines) == 1 and latest_ns - 100 * 10**9 < min(deadlines) < latest_ns
