@@ -16,7 +16,7 @@ The copy has no links, so no relative path, and none that starts from `__file__`
 wrappers of `os.stat` show what the job looks for. A listed file is sparse until it is opened. Inputs are read from the originals.
 
 Since every module of the project must be brought into the copy to be loaded, what was brought is what is shipped. The same
-watch shows which data files the build has read without shipping them. Those are named, but not shipped, since one may be a `.env`.
+watch shows which data files the build has read without shipping them. Those are [shipped too](bugs/build-reads-a-file-that-blocks-lack.md), unless they may be secret.
 
 **Costs.** `TMPDIR` needs room for the shipped files. Compiled code and child programs see only what is shipped or has appeared, as in a block.
 

@@ -1,6 +1,6 @@
 # Piped input that was cut short passed for the whole
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). After Ctrl-C on `producer | ebbtide run`, the resumed job completed on a part of its
 input. After a limit, or the loss of a piece, it waited in silence. `nohup` failed, a pause in a non-blocking pipe ended it, a
@@ -12,7 +12,9 @@ full store cancelled the job, and a piece could be overwritten.
 job fails by name once rank 0 is in a call that reads at a cut or a gap. Failing at the cut itself would stop every resumed job
 that merely had an open pipe, as under `ssh`.
 
-**What is left.** A rank that waits for cut input in `select` or `poll` is not seen to wait. A `run` that is killed cannot mark
-the cut, and the log then only names the wait. Both are left to `stall_s`.
+A wait in `select`, `poll` or `epoll` counts as a read if nothing but the input can end it. A `run` that is killed leaves a waiting shell behind, which marks the cut.
 
-**Test.** `tests/programs/test_streams.py`. What is left: `tests/known_issues/test_cut_input.py`.
+**What is left to `stall_s`.** A wait with a timeout, or for other descriptors too, is also how a right program looks for a key press. And a submitter whose whole host is lost looks like one that sleeps.
+Neither can be failed at once without failing right jobs. Neither ever sees an end of its input, so no cut passes for the whole.
+
+**Test.** `tests/programs/test_streams.py`.

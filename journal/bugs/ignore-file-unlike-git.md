@@ -11,5 +11,8 @@ walk.
 **Fix.** `job/loading/ignoring.py` matches each line against the one name at hand, with the C library's `fnmatch` for each part.
 It differs from git on purpose in one way: `name/` also leaves out a link to a folder, as it always has.
 
-**Test.** `tests/programs/test_shipping.py` compares 300 drawn files with `git ls-files`. It draws no `ab**/c`, which the git that
-was tried matches across folders.
+**`da**/x`.** A model that drew ignore files found that git 2.39 matches this across folders, and Ebbtide did not. So `!da**/x` could drop an input which the user's git keeps.
+That is a fault of git's, against its own manual, and was mended by its patch "match_pathname(): give fnmatch one char of prefix context". No reading suits both kinds of git,
+so both are computed, and a name on which they disagree is refused. Of 3,000 drawn files, each that was accepted gave the list of both git 2.39.5 and git 2.56.0.
+
+**Test.** `tests/programs/test_shipping.py` compares 300 drawn files with `git ls-files`, with `da**` among their words.

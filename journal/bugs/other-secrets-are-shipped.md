@@ -1,6 +1,6 @@
 # `run` ships a `.env` or a private key that lies in the directory
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/programs.md#what-is-shipped) admits. It has been reproduced.
 
@@ -8,6 +8,14 @@ Status: open
 
 **Cause.** Only a cluster's own files and a fixed list of names, such as `.ssh`, are left out.
 
-**No fix was tried.** Such files could be left out and named. A program that reads its `.env` would then need `--include`.
+**Fix.** A file of under 64 KiB stays behind, and is named, if it has a private key. So does a hidden file or a `*.env` with a setting that would be left out of the environment. It goes if `--include` spells its name.
+The same holds in a Python job's folders and packages.
 
-**Test.** `tests/known_issues/test_shipped_secrets.py`.
+A link takes its place, so that a pattern or `[ -f .env ]` still finds it. A rank that opens the link is stopped, and the file is named. A Python job in shared mode, whose reads are not traced, gets `FileNotFoundError` instead.
+On a host without tracing the link leads to the host's own file, and the job fails if there is none.
+
+Leading every rank to the machine's own file was rejected: a queued job would read a later version. Refusing the submission would stop the many jobs that never read the file.
+
+**Cost.** A program that reads such a file, even with `grep -r`, now needs `--include` or a line in `.ebbtideignore`. No rule can know every secret by its looks, so a password in an ordinary file still goes.
+
+**Tests.** `tests/programs/test_shipping.py`, `tests/programs/test_run.py` and `tests/job/test_first_build.py`.

@@ -1,6 +1,6 @@
 # The directory lost its name, and `..` found nothing
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A wrapper that reads `$(basename $PWD).in` or `../shared.dat` took its default, with
 status 0. `../code/params` was the directory's own `params`.
@@ -11,8 +11,7 @@ status 0. `../code/params` was the directory's own `params`.
 user's files notes each name that is sought there in vain, and `run` exits with 74 if the user has it. An argument such as
 `-i../deck` is refused.
 
-**What is left.** On such a machine a listing above the directory, as for `../*.dat`, is empty and nobody is told. A listing
-cannot be told from the way that `mkdir -p` opens `..`. On any machine, once the job has made a name in such a folder, a listing
-shows only the job's own names. A job that no `run` follows is not told of missed names either.
+Listings above the directory were at first wrong in silence: empty on such a machine, and elsewhere without the user's names once the job had made one. The tracer had chosen a folder when it was opened,
+which `mkdir -p` does too. It now merges both folders when one is read, and notes a listing that may lack the user's names. `result --files` reads the notes as `run` does, for a job that no `run` has followed.
 
-**Test.** `tests/programs/test_run.py`. What is left: `tests/known_issues/test_paths_above.py`.
+**Test.** `tests/programs/test_run.py`.

@@ -204,7 +204,8 @@ def test_a_job_may_list_its_folder_and_write_an_input_itself(project):
 def test_an_included_folder_keeps_its_hidden_files_and_what_stays_behind_is_named(project, caplog):
     shipped = {"job.py": JOB.format("open('settings').read()"), "store/.zattrs": "{}", "store/.index/0": ""}
     write(project, shipped | {"store/.env": "A=1", "store/.ssh/id": "", "store/.rc": "password=x", "settings": ""})
-    assert first_build.build("job.py:Solver", ["store"], {})[0].files == sorted(project / name for name in shipped)
+    files = first_build.build("job.py:Solver", ["store"], {})[0].files
+    assert files == sorted(project / name for name in (*shipped, "settings"))
     assert [message.rpartition(": ")[2] for message in caplog.messages] == [
         "settings",
         "store/.env, store/.rc, store/.ssh",
@@ -220,3 +221,28 @@ def test_a_line_under_env_that_would_not_do_what_it_says_is_refused(project, lin
     write(project, {"job.toml": f'target = "job.py:Solver"\n[env]\n{line}\n'})
     with pytest.raises(ConfigError, match=message):
         load_job_config("job.toml")
+
+
+@pytest.mark.parametrize("name", ["table.txt", "../common/table.txt"])
+def test_a_file_that_the_build_reads_is_shipped_though_nobody_names_it(tmp_path, project, name):
+    top = f"TABLE = open({name!r}).read() if os.path.exists({name!r}) else 'default'\ndef value(): return TABLE"
+    write(project, {name: "measured", "job.py": JOB.format(IMPORTS + top)})
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == "measured"
+
+
+@pytest.mark.parametrize(("name", "text"), [(".env", "A=1"), ("token.txt", "abc"), ("site/db.yaml", "password: abc")])
+def test_a_secret_that_the_build_reads_must_be_named_or_ignored(project, name, text):
+    write(project, {name: text, "job.py": JOB.format(f"open({name!r}).read()")})
+    with pytest.raises(JobError, match=f"reads {name}, which may be secret"):
+        first_build.build("job.py:Solver", [], {})
+    assert project / name in first_build.build("job.py:Solver", [name], {})[0].files
+    write(project, {".ebbtideignore": name.partition("/")[0]})
+    assert project / name not in first_build.build("job.py:Solver", [], {})[0].files
+
+
+def test_a_block_that_opens_a_key_which_nobody_has_named_is_stopped(project, shared_cluster):
+    top = "def value(): return [open(name).read() for name in glob.glob('data/*') if os.path.isfile(name)]"
+    write(project, {"data/key.pem": "-----BEGIN PRIVATE KEY-----\nabc", "job.py": JOB.format(IMPORTS + top)})
+    with shared_cluster.client() as client:
+        error = client.wait(client.submit("job.py:Solver", include=["data"]).id, 120).error
+    assert "data/key.pem, which was not shipped" in error

@@ -1,15 +1,10 @@
 """Known issues of the user's own files that take a real cluster to show."""
 
-import io
 import sys
 
 import pytest
 
-from ebbtide.client.submission import JobConfig
-from ebbtide.job.loading import shipping
 from tests.conftest import eventually, globbed
-from tests.job.test_projects import JOB
-from tests.job.test_shipping import write
 from tests.known_issues.shown import Shown, expect
 
 PATIENCE_S = 120
@@ -76,18 +71,3 @@ def test_a_completed_job_keeps_no_copy_of_a_file_that_it_has_removed(shared_clus
     eventually(is_archived, PATIENCE_S)
     kept = globbed(shared_cluster.directory, f"checkpoints/jobs/{job}*/removed-contents/*")
     expect(not kept, f"the store keeps {kept}")
-
-
-@known("each member is prepared by itself, just before it is sent")
-def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path, monkeypatch):
-    def send_while_the_user_edits(submission, key):
-        shipping.unpack(io.BytesIO(submission.code), tmp_path / key)
-        shipped.append((tmp_path / key / "deck").read_text())
-        write(tmp_path, {"deck": "new"})
-
-    shipped = []
-    write(tmp_path, {"job.py": JOB.format("BUNDLE = ['deck']"), "deck": "old"})
-    monkeypatch.setattr(client, "send", send_while_the_user_edits)
-    client.submit_array(JobConfig(f"{tmp_path}/job.py:Solver", env={"CASE": "{index}"}, array="1-2"))
-    assert len(shipped) == 2
-    expect(shipped == ["old", "old"], f"the members get {shipped}")

@@ -1,12 +1,18 @@
 """What the names in an array's options mean, and when a repeated submission is the same one."""
 
+import io
 import os
+import zipfile
 
+import numpy as np
 import pytest
+from msgspec import structs
 
-from ebbtide.client.errors import RefusedError
+from ebbtide import JobError
+from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.client.upload import INLINE_BYTES, as_packed_by_0_2
+from tests.job.test_shipping import write
 
 GROW = """
 import ebbtide
@@ -72,3 +78,40 @@ def test_files_keep_their_times_and_a_repeat_may_have_others(client, tmp_path, s
     cache.write_bytes(b"x" * size)
     with pytest.raises(RefusedError, match="different job"):
         client.submit("grow.py:Grow", **options)
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        JobConfig("job.py:Grow", env={"CASE": "{index}"}),
+        JobConfig("job.py:Grow", include=["own{index}"]),
+        JobConfig(command=["true", "{index}"], workers=3),
+    ],
+)
+def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path, config):
+    def send_while_the_user_edits(submission, key):
+        with zipfile.ZipFile(io.BytesIO(submission.code)) as bundle:
+            decks = [bundle.read(name) for name in bundle.namelist() if name.endswith("deck")]
+        shipped.append((decks, submission.spec.blocks))
+        write(tmp_path, {"deck": "newer", "second.deck": ""})
+
+    shipped, client.send = [], send_while_the_user_edits
+    job = GROW + "BUNDLE = ['deck']; Grow.blocks = len(open('deck').read())"
+    write(tmp_path, {"job.py": job, "deck": "old", "own1": "", "own2": ""})
+    client.submit_array(structs.replace(config, array="1-2"))
+    assert shipped == [([b"old"], 3)] * 2
+
+
+@pytest.mark.parametrize("use", ["BUNDLE = ['field.npy']", "ebbtide.Input('field.npy')"])
+def test_an_array_stops_if_a_file_that_is_too_large_to_hold_has_changed(client, tmp_path, monkeypatch, use):
+    def send_and_edit(submission, key):
+        job = send(submission, key)
+        np.save("field.npy", np.ones(4))
+        return job
+
+    monkeypatch.setattr("ebbtide.job.loading.held_files.MOST_HELD_BYTES", 0)
+    write(tmp_path, {"job.py": GROW + use})
+    np.save("field.npy", np.ones(3))
+    send, client.send = client.send, send_and_edit
+    with pytest.raises((ClientError, JobError), match=r"field\.npy changed"):
+        client.submit_array(JobConfig("job.py:Grow", params={"rate": "{index}"}, array="1-2"))

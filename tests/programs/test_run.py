@@ -279,3 +279,34 @@ def test_a_limit_ends_the_command_with_what_is_saved(start, job, case):
     out, err = (process := start(f"echo ready | tee so_far; {WAIT}", "--max-time", "3s")).communicate(None, PATIENCE_S)
     assert (process.returncode, out, (case / "so_far").read_text()) == (os.EX_TEMPFAIL, b"ready\n", "ready\n")
     assert f"ebbtide resume {job}".encode() in err
+
+
+@pytest.mark.parametrize("use", ["[ ! -s .env ] || . ./.env", "cat .e* || true", "cat $CASE/.env", "mv .env x; cat x"])
+def test_a_program_that_opens_a_secret_which_stayed_behind_is_stopped(start, case, use):
+    (case / ".env").write_text("PASSWORD=secret\n")
+    out, err = (process := start(use)).communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out, (case / ".env").read_text()) == (1, b"", "PASSWORD=secret\n")
+    assert f"needs {case}/.env, which was not shipped".encode() in err
+
+
+def test_a_program_that_only_lists_a_secret_runs(start, case):
+    (case / ".env").write_text("PASSWORD=secret\n")
+    before = contents(case)
+    err = (process := start("ls -laL; du; find .")).communicate(timeout=PATIENCE_S)[1]
+    assert (process.returncode, contents(case)) == (0, before) and b"secrets" in err
+
+
+def test_a_pattern_above_the_directory_finds_its_files_or_fails(start, cluster, client, job, case, go):
+    (case.parent / "mesh.dat").touch()
+    err = (process := run_unseen(start, client, job, case, go, "echo ../*.dat")).communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == os.EX_IOERR and b"../mesh.dat" in err
+    later = [BIN / "ebbtide", "result", "-C", cluster.directory, job, "--files", "out"]
+    fetched = subprocess.run(later, cwd=case, capture_output=True)
+    assert fetched.returncode == os.EX_IOERR and b"../mesh.dat" in fetched.stderr
+
+
+def test_a_listing_above_the_directory_has_the_users_names_and_the_jobs(start, case):
+    (case.parent / "mesh.dat").write_text("old\n")
+    script = "echo new > ../new.dat; cat ../*.dat ${CASE%/*}/*.dat; find .. -type f | sort"
+    out = start(script).communicate(timeout=PATIENCE_S)[0]
+    assert out.split() == b"old new old new ../mesh.dat ../new.dat".split()

@@ -13,6 +13,16 @@ from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.submission import JobConfig, load_job_config, prepare
 from ebbtide.job.loading import shipping, whole_folder
 
+KEY = "-----BEGIN PRIVATE KEY-----\nnot a real one\n-----END PRIVATE KEY-----\n"
+SECRETS = {
+    ".env": "DATABASE_PASSWORD=secret\n",
+    "server.pem": KEY,
+    "id_ed25519": KEY,
+    "keys/account.json": json.dumps({"private_key": KEY}),
+    "site.env": "DT=1\r\nexport API_KEY = 'abc'\r\n",
+    ".docker/config.json": '{"auths": {"registry": {"auth": "abc"}}}',
+}
+
 
 @pytest.fixture
 def case(tmp_path):
@@ -66,9 +76,10 @@ def test_ignored_files_and_secrets_stay_behind(case):
 def test_drawn_ignore_files_keep_what_git_keeps(case):
     files = ["a.in", "b1.log", "#c", "d e"]
     write(case, {f"{folder}{name}": "" for folder in ("", "data/", "data/old/", "old/data/") for name in files})
-    words = ["*", "*", "**", "data", "old", "*.in", "?1.*", "[^a]*", "*[[:digit:]]*", "\\#c", "d\\ e", "?a**"]
+    words = ["*", "*", "**", "data", "old", "*.in", "?1.*", "[^a]*", "*[[:digit:]]*", "\\#c", "d\\ e", "?a**", "da**"]
     git = ["git", "-c", "core.excludesFile=", f"--git-dir={case.parent / 'git'}", f"--work-tree={case}"]
     subprocess.run([*git, "init", "-q"], check=True)
+    refused = 0
     for seed in range(300):
         draw = random.Random(seed)
         lines = [
@@ -79,8 +90,33 @@ def test_drawn_ignore_files_keep_what_git_keeps(case):
         ]
         write(case, {".ebbtideignore": "\n".join(lines)})
         kept = subprocess.check_output([*git, "ls-files", "-o", "-X", ".ebbtideignore"], cwd=case, text=True)
-        ours = {str(path.relative_to(case)) for path in whole_folder.plan_folder(case).files if path.is_file()}
-        assert ours == set(kept.splitlines()), lines
+        try:
+            ours = {str(path.relative_to(case)) for path in whole_folder.plan_folder(case).files if path.is_file()}
+        except JobError as error:
+            refused += 1
+            assert "versions of git differ" in str(error) and any("da**" in line for line in lines)
+        else:
+            assert ours == set(kept.splitlines()), lines
+    assert refused < 20
+
+
+def test_a_line_that_versions_of_git_read_differently_is_refused_where_that_matters(case):
+    write(case, {"data/x": "", ".ebbtideignore": "x\n!da**/x"})
+    assert "data/x" in names(shipped(case))
+    write(case, {"data/old/x": ""})
+    with pytest.raises(JobError, match=r"versions of git differ .* data/old/x.*`!da\*\*/x`"):
+        submission(case)
+
+
+@pytest.mark.parametrize("name", SECRETS)
+def test_a_secret_in_the_directory_goes_only_if_it_is_named(case, name):
+    write(case, {name: SECRETS[name], "plain/.env": "DT=0.1\nTOKEN=\n", "ca.pem": KEY.replace("PRIVATE", "PUBLIC")})
+    for include in [], ["."], ["**/*"]:
+        files = whole_folder.plan_folder(case, include).files
+        assert case / name not in files and {case / "plain/.env", case / "ca.pem"} <= set(files)
+    assert case / name in whole_folder.plan_folder(case, [name]).files
+    write(case, {".ebbtideignore": f"!{name}"})
+    assert case / name in whole_folder.plan_folder(case).files
 
 
 @pytest.mark.parametrize(

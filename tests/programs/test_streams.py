@@ -1,13 +1,18 @@
 """A program's standard input ends only at its true end, and all that it prints arrives."""
 
+import asyncio
 import os
 import signal
 import subprocess
+import sys
+from pathlib import Path
 from subprocess import PIPE
+from unittest import mock
 
 import pytest
 
 from ebbtide.client import RefusedError
+from ebbtide.launcher.streams import Input
 from ebbtide.store import streamed_input
 from ebbtide.store.directory import DirectoryBlobs, create
 from tests.conftest import eventually
@@ -124,3 +129,34 @@ def test_an_interrupted_submission_leaves_another_job_of_its_id_alone(start, cli
     second.wait(PATIENCE_S)
     go.touch()
     assert client.wait(job, PATIENCE_S).state == "completed"
+
+
+def test_a_command_that_is_killed_has_cut_its_input(start, client, job):
+    process = start("read first; echo ready; cat", stdin=PIPE, bufsize=0)
+    process.stdin.write(b"1\n")
+    until_printed(client, job, "ready")
+    process.kill()
+    assert "cut off after 2 bytes" in client.wait(job, PATIENCE_S).error
+
+
+@pytest.mark.parametrize(
+    ("wait", "is_endless"),
+    [
+        ("select([0], [], [])", True),
+        ("(p := poll()).register(0, POLLIN); p.poll()", True),
+        ("(p := epoll()).register(0, POLLIN); p.poll()", True),
+        ("select([0], [], [], 1000)", False),
+        ("select([0, os.pipe()[0]], [], [])", False),
+        ("(p := poll()).register(0, POLLIN); p.poll(10**6)", False),
+        ("(p := epoll()).register(0, POLLIN); p.register(os.pipe()[0]); p.poll()", False),
+    ],
+)
+async def test_a_rank_that_selects_on_its_input_alone_is_seen_to_wait_for_it(wait, is_endless):
+    fed = Input(lambda _: asyncio.Future(), 0, mock.Mock(run=asyncio.create_task))
+    command = [sys.executable, "-uc", f"import os; from select import *; print(); {wait}"]
+    with subprocess.Popen(command, stdin=fed.theirs, stdout=PIPE) as rank:
+        rank.stdout.readline()
+        eventually(lambda: ") S " in Path(f"/proc/{rank.pid}/stat").read_text())
+        is_awaited = await fed.is_awaited()
+        fed.close()
+    assert is_awaited == is_endless

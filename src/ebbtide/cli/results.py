@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import pprint
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -204,10 +205,13 @@ def result(
     if save and save.suffix not in (*files.SUFFIXES, ".json"):
         raise click.UsageError("--save takes a name that ends in .npy, .npz, .h5, .hdf5 or .json")
     if folder:
-        paths = client.save_files(job, folder)
+        missed, paths = client.missed_files(job), client.save_files(job, folder)
         output.remark(f"Wrote {_some(paths)}" if paths else f"Job {job} has stored no files.")
         if as_json:
             output.print_json(list(map(str, paths)))
+        if missed:
+            output.remark("\n".join(f"Warning: {sentence}" for sentence in missed))
+            raise SystemExit(os.EX_IOERR)
         return
     to_arrays = save is not None and save.suffix != ".json"
     try:

@@ -1,25 +1,31 @@
 """Takes the standard input of a command that runs an MPI program."""
 
+import atexit
 import contextlib
 import fcntl
 import os
 import select
 import stat
+import subprocess
 import sys
 import tempfile
 import threading
 import time
 from collections.abc import Iterator
 
+import msgspec
+
 from ebbtide.base.text import size_text
 from ebbtide.cli import output
 from ebbtide.client import Client, ClientError
+from ebbtide.client.access import Access
 from ebbtide.protocol.data import INPUT_PIECE_BYTES
 
 SLOW_INPUT_S = 2.0
 GATHER_S = 0.25  # what a pipe gives within this time is sent as one piece
 SIGNAL_S = 0.5  # a signal that has ended the pipe's writer reaches this command within this time
 MOST_STREAMED_BYTES = 1 << 30  # or `yes | ebbtide run` would fill the store
+_ACCESS = "EBBTIDE_ACCESS_OF_RUN"
 
 
 @contextlib.contextmanager
@@ -64,18 +70,33 @@ class Forwarder:
         self.error: Exception | None = None  # after which the job would wait for its input for ever
         self._client, self._job, self._signalled = client, job, signalled
         self._offset, self._is_open = 0, False
+        self._heir: subprocess.Popen[bytes] | None = None
 
     def start(self) -> None:
+        """A shell outlives this process, to mark the cut if it is killed. Once the input has ended, no mark counts."""
         self._is_open = True
+        self._heir = subprocess.Popen(
+            ["/bin/sh", "-c", 'read _; exec "$@" >/dev/null 2>&1', "sh", sys.executable, "-Pm", __name__, self._job],
+            stdin=subprocess.PIPE,
+            env=os.environ | {_ACCESS: msgspec.json.encode(self._client.access).decode()},
+            start_new_session=True,
+        )
+        atexit.register(self._dismiss_heir)
         threading.Thread(target=self._forward, daemon=True).start()
 
     def cut(self) -> list[str]:
         """Tells the job, which may be resumed, that no more will come. Returns what the user must know of that."""
+        self._dismiss_heir()
         if not self._is_open:
             return []
         with contextlib.suppress(ClientError):  # the job's log then names its wait
             self._client.with_patience(0).send_input(self._job, self._offset, b"", cut=True)
         return ["its standard input had not ended, so if it is resumed, it cannot read beyond what was sent"]
+
+    def _dismiss_heir(self) -> None:
+        if self._heir:
+            with self._heir:
+                self._heir.kill()
 
     def _forward(self) -> None:
         try:
@@ -102,3 +123,9 @@ def _next_piece() -> bytes:
         if len(piece) == INPUT_PIECE_BYTES:
             break
     return bytes(piece)
+
+
+if __name__ == "__main__":
+    Client(msgspec.json.decode(os.environ[_ACCESS], type=Access), patience_s=10).send_input(
+        sys.argv[1], 0, b"", cut=True
+    )

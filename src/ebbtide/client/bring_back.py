@@ -22,12 +22,13 @@ from ebbtide.base.userfiles import copy_access, overwrite
 from ebbtide.job.loading.ignoring import UNLESS_SPELT
 from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.job.loading.whole_folder import plan_folder
-from ebbtide.snapshot.setup import JOB_FOLDER
+from ebbtide.snapshot.setup import JOB_FOLDER, WITHHELD
 from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, versions_by_path
 
+_MOST_MISSED = 20  # that are named
 _Version = tuple[int, ...]
 
 
@@ -53,6 +54,25 @@ class ShippedFolder:
 
     def update(self, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> Outcome:
         return _Update(self, reader, trees, job).run() if trees else Outcome()
+
+
+def name_missed(listed: Sequence[Entry], root: Path, start: str) -> list[str]:
+    """Names the user's files that the job has sought in vain. Tools look for `.git` in every folder, so not that."""
+    sought = set[str]()
+    for note in (os.fsdecode(entry.target) for entry in listed if entry.path.startswith(f"_/{MISSED}".encode())):
+        path, is_listing, seen = note.partition("//")
+        with suppress(OSError):
+            names = {*os.listdir(f"{path}/")}.difference(seen.split("/")) if is_listing else [""]
+            sought.update(os.path.relpath(f"/_{path}/{name}", f"/{start}") for name in names)
+    sought -= {os.path.relpath(f"/{os.fsdecode(entry.path)}", f"/{start}") for entry in listed if sought}
+    missed = sorted(
+        name for name in sought if os.path.lexists(root / name) and UNLESS_SPELT.isdisjoint(Path(name).parts)
+    )
+    return [
+        f"the job looked in vain for {os.fsencode(name).decode(errors='backslashreplace')}, which was not shipped, "
+        "so its results may be wrong. Put a link to that in the directory"
+        for name in missed[:_MOST_MISSED]
+    ]
 
 
 def _version(path: Path) -> _Version:
@@ -115,22 +135,13 @@ class _Update:
                     f"the other parts are beside it, such as {self._shown(name)}"
                 )
         prefix, everything = f"_/{OTHER_NAMES}/".encode(), {tree.rank: tree.entries(self._reader) for tree in trees}
-        self._name_missed([one for own in everything.values() for one in own], entries)
+        listed = [one for own in everything.values() for one in own]
+        self._outcome.failures += name_missed(listed, self._folder.root, self._start)
         linked = {rank: [one for one in own if one.path.startswith(prefix)] for rank, own in everything.items()}
         for other_name, ((rank, entry), *_) in versions_by_path(linked).items():
             path = self._local(os.fsdecode(other_name.replace(prefix, b"_/", 1)))
             self._linked[path] = structs.replace(entry, inode=inodes.setdefault((rank, entry.inode), len(inodes)))
         return {path: entry for path, entry in entries.items() if path not in self._folder.above}
-
-    def _name_missed(self, listed: list[Entry], made: dict[Path, Entry]) -> None:
-        """Tools look for `.git` in every folder above, which is no sign of a missing input."""
-        notes = (entry.target for entry in listed if entry.path.startswith(f"_/{MISSED}".encode()))
-        for path in sorted({self._local(f"_{os.fsdecode(target)}") for target in notes} - made.keys()):
-            if os.path.lexists(path) and UNLESS_SPELT.isdisjoint(path.parts):
-                self._outcome.failures.append(
-                    f"the job looked in vain for {self._shown(path)}, which was not shipped, so its results may be "
-                    "wrong. Put a link to that in the directory"
-                )
 
     def _each(self, step: Callable[[Path, Entry], None], paths: list[Path]) -> None:
         for path in paths:
@@ -275,6 +286,8 @@ class _Update:
         has_its_owner = True
         if stat.S_ISLNK(entry.mode):
             target = os.fsdecode(entry.target)
+            if target.startswith(f"{WITHHELD}/"):
+                raise OSError(errno.ENOENT, f"it stands for {target.removeprefix(WITHHELD)}, which was not shipped")
             is_in_copy = target.startswith(f"{JOB_FOLDER}/")
             draft.symlink_to(self._local(target.removeprefix(f"{JOB_FOLDER}/")) if is_in_copy else target)
         elif stat.S_ISCHR(entry.mode) or stat.S_ISBLK(entry.mode):

@@ -3,8 +3,10 @@
 import copy
 import logging
 import math
+import operator
 import re
 import secrets
+import tempfile
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
@@ -46,7 +48,7 @@ class Client(DataCalls):
     """
 
     def __init__(self, access: Access, *, patience_s: float = PATIENCE_S, history: Path | str | None = None) -> None:
-        self._transport = Transport(access, patience_s)
+        self.access, self._transport = access, Transport(access, patience_s)
         self._history = History("client", history)
 
     @classmethod
@@ -165,14 +167,19 @@ class Client(DataCalls):
         return self._submit(config, submission_id, config.from_job)
 
     def _submit(
-        self, config: "JobConfig", submission_id: str | None, source_id: str | None, after: list[str] | None = None
+        self,
+        config: "JobConfig",
+        submission_id: str | None,
+        source_id: str | None,
+        after: list[str] | None = None,
+        planning: Callable[..., Any] = operator.call,
     ) -> api.JobStatus:
         """`source_id` is the job that `config.from_job` stands for. `after` is what was written for `config.after`."""
         from ebbtide.client.submission import compare_params, prepare
         from ebbtide.job.params import unpack
 
         if source_id is None:
-            return self.send(structs.replace(prepare(config), after_as_given=after), submission_id)
+            return self.send(structs.replace(prepare(config, None, planning), after_as_given=after), submission_id)
         if repeated := self._job_if_any(self.job_id(submission_id) if submission_id else None):
             # A repeat must make the same submission, even if the source has been deleted or its name has passed on.
             # It names the source only if `config` still means that job. If not, the controller compares the words.
@@ -181,7 +188,7 @@ class Client(DataCalls):
         else:
             source = self.job(source_id)
             from_job = source.id
-        submission = structs.replace(prepare(config, unpack(source.spec)), after_as_given=after)
+        submission = structs.replace(prepare(config, unpack(source.spec), planning), after_as_given=after)
         job = self.send(structs.replace(submission, from_job=from_job, from_as_given=config.from_job), submission_id)
         if not repeated and (comparison := compare_params(unpack(source.spec), unpack(job.spec))):
             log.warning("%s", comparison)
@@ -191,6 +198,7 @@ class Client(DataCalls):
         """Submits a job for each index of `config.array`. A repeat with the same id adds only the missing ones."""
         from ebbtide.client.arrays import INDEX, elements
         from ebbtide.client.submission import default_name
+        from ebbtide.job.loading.held_files import HeldFiles
 
         key = _checked_key(submission_id)
         name = default_name(config) if config.name is None else config.name
@@ -210,8 +218,10 @@ class Client(DataCalls):
             members[member] = structs.replace(element, after=after)
         jobs: list[api.JobStatus] = []
         try:
-            for member, element in members.items():
-                jobs.append(self._submit(element, member, sources[element.from_job], written[member]))
+            with exiting_on_termination(), tempfile.TemporaryDirectory(prefix="ebbtide-array-") as folder:
+                held = HeldFiles(Path(folder))
+                for member, element in members.items():
+                    jobs.append(self._submit(element, member, sources[element.from_job], written[member], held.plan))
         except BaseException:
             if jobs:
                 log.warning(

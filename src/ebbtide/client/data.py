@@ -89,6 +89,10 @@ class DataCalls:
         """Streams those files into a folder, where each replaces any file of its name. Returns their paths."""
         return self._saved(job).save_files(Path(folder))
 
+    def missed_files(self, job: str) -> list[str]:
+        """A sentence for each file of this host, above its directory, that a completed program has sought in vain."""
+        return self._saved(job).missed_files()
+
     def bring_back(self, job: str, folder: "ShippedFolder") -> "Outcome":
         """Changes the folder as a program that has stopped changed its copy. Newer and unshipped files are kept."""
         return self._saved(job).bring_back(folder)

@@ -1,11 +1,12 @@
 """Turns the command line of an MPI program, and the directory in which it is given, into what a job ships."""
 
 import logging
+import operator
 import os
 import re
 import resource
 import shutil
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 
@@ -13,7 +14,7 @@ from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.binaries import check_binary, is_compiled
 from ebbtide.client.python_program import PYTHON, describe_python
 from ebbtide.job.loading.ignoring import IGNORE_FILE
-from ebbtide.job.loading.project import Plan
+from ebbtide.job.loading.project import ON_SECRETS, Plan
 from ebbtide.job.loading.whole_folder import plan_folder, way_to
 from ebbtide.job.spec import Interpreter, Program
 
@@ -24,7 +25,6 @@ LONGEST_SCRIPT_BYTES = 1 << 20
 _DESCRIPTOR = re.compile(r"/(dev|proc/self)/fd/([3-9]|\d\d+)")
 _WORD = re.compile(r"[\w./+-]{1,255}", re.ASCII)
 _BEFORE_A_CLIMB = re.compile(r"^(-\w+|@)(?=\.\./)")  # as in -i../deck.in
-_MOST_NAMED = 5
 
 
 def plan_program(
@@ -33,6 +33,7 @@ def plan_program(
     include: Sequence[str] = (),
     stdin: str | None = None,
     environment: Mapping[str, str] = os.environ,
+    planning: Callable[..., Plan] = operator.call,
 ) -> tuple[Program, Plan]:
     root = Path(directory).resolve()
     if not root.is_dir():
@@ -43,16 +44,16 @@ def plan_program(
     if ":" in command:  # it would reach every rank of the first program as an argument
         raise ConfigError("`:` cannot start a second program, as under mpiexec; let a script choose one by $PMI_RANK")
     program = _find(command[0], root, environment.get("PATH", os.defpath))
-    files = plan_folder(root, include)
+    files = planning(_plan_files, root, include, stdin)
     shipped = {*files.files, *files.links}
     for word in command[1:]:
         _check_argument(word, root, shipped)
     python = _examine(program, command[1:], root, shipped, environment)
-    _name_loose_links(files, shipped)
     within = (path for path in (program, program.resolve()) if path.is_relative_to(root) and _is_among(path, shipped))
     first = next((f"./{path.relative_to(root)}" for path in within), str(program))
-    if stdin is not None:
-        files = replace(files, size=files.size + os.path.getsize(stdin), added={STDIN_MEMBER: Path(stdin)})
+    loose = (one for one in files.links if (os.path.isfile(one) or os.path.isdir(one)) and not _is_among(one, shipped))
+    files.remark("These links lead to files that are not shipped, which every machine must have", loose)
+    files.remark(ON_SECRETS, files.withheld)
     member = None if stdin is None else STDIN_MEMBER
     words = [*(["/bin/sh"] if _is_bare_script(program) else []), first, *command[1:]]
     stack_bytes, _ = resource.getrlimit(resource.RLIMIT_STACK)
@@ -60,14 +61,9 @@ def plan_program(
     return Program(words, member, "", names, python, _umask(), stack_bytes, start), files
 
 
-def _name_loose_links(files: Plan, shipped: set[Path]) -> None:
-    loose = [
-        link for link in files.links if (os.path.isfile(link) or os.path.isdir(link)) and not _is_among(link, shipped)
-    ]
-    if names := sorted(os.path.relpath(link, files.file) for link in loose):
-        more = f" and {len(names) - _MOST_NAMED:,} more" if names[_MOST_NAMED:] else ""
-        shown = ", ".join(names[:_MOST_NAMED]) + more
-        log.warning("These links lead to files that are not shipped, which every machine must have: %s", shown)
+def _plan_files(root: Path, include: Sequence[str], stdin: str | None) -> Plan:
+    files, added = plan_folder(root, include), {} if stdin is None else {STDIN_MEMBER: Path(stdin)}
+    return replace(files, size=files.size + sum(map(os.path.getsize, added.values())), added=added)
 
 
 def _is_bare_script(program: Path) -> bool:

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from ebbtide.base import userfiles
 from ebbtide.client import files
-from ebbtide.client.bring_back import Outcome, ShippedFolder
+from ebbtide.client.bring_back import Outcome, ShippedFolder, name_missed
 from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError
 from ebbtide.client.objects import STORE_S, holding, objects_to_read
 from ebbtide.client.selections import ArrayInfo, Iterations
@@ -156,6 +156,17 @@ class SavedData:
             return folder.update(reader, self._open(saved).manifest.trees if saved.ref else [], self._job)
         except DamagedError as error:
             raise DamagedDataError([f"the list of files: {error}"]) from None
+
+    def missed_files(self) -> list[str]:
+        if self._newest.state != "completed":
+            return []
+        saved = self._checkpoint(with_trees=True)
+        reader, trees = ChunkReader(objects_to_read(self._transport, saved)), saved.manifest and saved.manifest.trees
+        with suppress(DamagedError):  # which fetching the files reports
+            if trees:
+                listed, start = [one for tree in trees for one in tree.entries(reader)], trees[0].start
+                return name_missed(listed, Path(start.removeprefix("_")), start)
+        return []
 
     def _save_files(
         self, stored: StoredFiles, folder: Path, saved: list[Path], unreadable: list[StoredFile]

@@ -2,10 +2,12 @@
 
 import importlib.util
 import inspect
+import operator
 import os
 import re
 import secrets
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -26,7 +28,7 @@ from ebbtide.job.environment import submitted, threads_asked
 from ebbtide.job.loading import first_build
 from ebbtide.job.loading.parsing import is_set_in_main_block
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
-from ebbtide.job.loading.project import outside_imports
+from ebbtide.job.loading.project import Plan, outside_imports
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import (
     MAX_PRIORITY,
@@ -154,10 +156,13 @@ def check_params(params: dict[str, Any]) -> dict[str, Any]:
     return params
 
 
-def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> api.Submission:
+def prepare(
+    config: JobConfig, saved_params: dict[str, Any] | None = None, planning: Callable[..., Plan] = operator.call
+) -> api.Submission:
     """Builds the job once, in a fresh process, which finds its mistakes before a machine is paid for.
 
     The job keeps those of `saved_params` that its class takes and that `config` does not set.
+    `planning` calls whatever chooses its files, as `HeldFiles.plan` does.
     """
     options = to_builtins(structs.replace(config, params={}), enc_hook=plain_value)
     config = _checked(from_table(options | {"params": config.params}, JobConfig))
@@ -174,7 +179,7 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
         remarks.append(f"Each worker takes {threads} cores, as OMP_NUM_THREADS asks; --threads chooses another number")
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
-        return _prepare_program(config, config.command, environment)
+        return _prepare_program(config, config.command, environment, planning)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     if config.variables not in (None, "new"):
@@ -185,9 +190,8 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     params = (saved_params or {}) | check_params(config.params)
     python = None if config.python is None else own_python(config.python)
     optional = params.keys() - config.params.keys()
-    chosen, built = first_build.build(
-        as_file(config.target), config.include, params, optional, given, python.path if python else sys.executable
-    )
+    target, interpreter = as_file(config.target), python.path if python else sys.executable
+    chosen, built = first_build.build(target, config.include, params, optional, given, interpreter, planning)
     entry, blocks = chosen.entry, built.blocks
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
@@ -210,10 +214,13 @@ def prepare(config: JobConfig, saved_params: dict[str, Any] | None = None) -> ap
     return with_files(submission, chosen, built.inputs)
 
 
-def _prepare_program(config: JobConfig, command: list[str], environment: api.Environment) -> api.Submission:
+def _prepare_program(
+    config: JobConfig, command: list[str], environment: api.Environment, planning: Callable[..., Plan]
+) -> api.Submission:
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
-    program, files = plan_program(command, config.directory or ".", config.include, config.stdin, environment.variables)
+    directory = config.directory or "."
+    program, files = plan_program(command, directory, config.include, config.stdin, environment.variables, planning)
     spec = structs.replace(_spec(config, config.workers), program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)

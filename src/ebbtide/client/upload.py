@@ -40,6 +40,7 @@ class LargeFiles(Struct, frozen=True):
     files: Plan | None  # None if they are in the submission's `code`
     inputs: Sequence[InputFile]
     compared: bytes = b""  # that `code` in the form in which repeats are compared
+    versions: dict[Path, tuple[int, int, int]] = {}  # as in `Plan`
 
 
 class LargeSubmission(api.Submission, frozen=True, kw_only=True):
@@ -61,10 +62,10 @@ class _DiscardedObjects:
 def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFile]) -> api.Submission:
     """Adds the job's files and inputs to a submission that has no code yet."""
     if files.size > INLINE_BYTES:
-        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(files, inputs))
+        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(files, inputs, b"", files.versions))
     submission, compared = structs.replace(submission, code=_packed(files)), _packed(_as_compared(files))
     if inputs:
-        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None, inputs, compared))
+        return LargeSubmission(**structs.asdict(submission), large=LargeFiles(None, inputs, compared, files.versions))
     return _with_contents(submission, compared)
 
 
@@ -139,7 +140,7 @@ def _size(source: InputFile) -> int:
 
 
 def _store(objects: Objects, large: LargeFiles) -> BundleIndex:
-    inputs = [_store_input(objects, f"input-{number}", source) for number, source in enumerate(large.inputs)]
+    inputs = [_store_input(objects, f"input-{at}", one, large.versions) for at, one in enumerate(large.inputs)]
     return BundleIndex(inputs, _store_files(objects, large.files) if large.files else None)
 
 
@@ -149,9 +150,9 @@ def _store_files(objects: Objects, files: Plan) -> Span:
     return writer.span
 
 
-def _store_input(objects: Objects, key: str, source: InputFile) -> StoredInput:
+def _store_input(objects: Objects, key: str, source: InputFile, versions: dict[Path, Any]) -> StoredInput:
     """Reads the input twice, for the reason that `shipping.write` gives."""
-    before = shipping.version_of(source.path)
+    before = versions.setdefault(Path(source.path), shipping.version_of(source.path))
     stored = _copy_input(objects, key, source)
     if _copy_input(_DiscardedObjects(), key, source) != stored or shipping.version_of(source.path) != before:
         raise ClientError(f"the input {source.path} changed while it was being uploaded; submit again once it is whole")

@@ -4,6 +4,7 @@ import asyncio
 import fcntl
 import io
 import os
+import re
 import struct
 import termios
 from collections.abc import Awaitable, Callable
@@ -12,9 +13,30 @@ from pathlib import Path
 
 from ebbtide.base import linux
 from ebbtide.launcher.background import Background
+from ebbtide.snapshot.ptrace import as_int
+from ebbtide.snapshot.x86_64 import CALL_NAMES
 
 LONGEST_LINE_BYTES = 1 << 16  # a longer one is passed on in parts
-_READING_CALLS = ("0", "19", "275", "276", "327")  # read, readv, splice, tee and preadv2
+
+
+def _awaited_by(thread: int) -> list[int]:
+    """The descriptors of which one must be ready before the thread's present call returns. None if it has a timeout."""
+    number, *arguments = (int(word, 0) for word in Path(f"/proc/{thread}/syscall").read_text().split())
+    name, (first, second, third, fourth, fifth, *_) = CALL_NAMES.get(number), arguments
+    if name in ("read", "readv", "splice", "tee", "preadv2"):
+        return [first]
+    if name in ("epoll_wait", "epoll_pwait") and as_int(fourth) < 0:
+        return list(map(int, re.findall(r"tfd: *(\d+)", Path(f"/proc/{thread}/fdinfo/{first}").read_text())))
+    with io.FileIO(f"/proc/{thread}/mem") as memory:
+        if name in ("select", "pselect6") and not fifth:
+            sets = [os.pread(memory.fileno(), (first + 7) // 8, at) for at in (second, third, fourth) if at]
+            return [one for one in range(first) if any(bits[one // 8] >> one % 8 & 1 for bits in sets)]
+        is_poll = name == "poll" or (name == "restart_syscall" and second == 1)  # as it is called after a freeze
+        if (is_poll and as_int(third) < 0) or (name == "ppoll" and not third):
+            return [
+                one for (one,) in struct.iter_unpack("i4x", os.pread(memory.fileno(), 8 * second, first)) if one >= 0
+            ]
+    return []
 
 
 class Input:
@@ -41,8 +63,7 @@ class Input:
         pipe = f"pipe:[{self._inode}]"
         for thread in (thread for pid in linux.with_descendants(os.getpid()) for thread in linux.threads(pid)):
             with suppress(OSError, ValueError):  # it has ended, or is running
-                number, descriptor, *_ = Path(f"/proc/{thread}/syscall").read_text().split()
-                if number in _READING_CALLS and os.readlink(f"/proc/{thread}/fd/{int(descriptor, 16)}") == pipe:
+                if {os.readlink(f"/proc/{thread}/fd/{descriptor}") for descriptor in _awaited_by(thread)} == {pipe}:
                     return True
         return False
 

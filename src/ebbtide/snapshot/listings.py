@@ -10,8 +10,9 @@ import errno
 import os
 import struct
 import zlib
+from contextlib import suppress
 
-from ebbtide.snapshot import procfs, restorable
+from ebbtide.snapshot import missed_files, procfs, restorable
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -26,13 +27,21 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     """Turns the call into an `lseek` past the entries that it is given. False if it is left to the kernel."""
     descriptor, address, room = as_int(registers.arguments[0]), registers.arguments[1], as_int(registers.arguments[2])
     link = f"/proc/{task.tid}/fd/{descriptor}"
-    if not tree.view.mount_of(path := tree.view.from_kernel(os.readlink(link))):
+    path, stand_in = tree.view.from_kernel(os.readlink(link)), tree.setup.stand_in
+    if not ((other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path)):
         return False
     (position, flags), inode = procfs.position_and_flags(task.tid, descriptor), procfs.inode(os.stat(link))
     if flags & os.O_PATH:
         return False
     if not (listing := tree.listings.pop(inode, None)) or not position:
-        listing = _read(tree, link, path, inode[0])
+        named, found = _read(tree, link, path), dict[int, bytes]()
+        if other:
+            with suppress(OSError):  # the machine lacks it
+                named = _read(tree, other, other) | named
+            missed_files.note_listing(tree, path, map(os.fsdecode, named))
+        for place, entry in named.values():
+            found[place] = found.get(place, b"") + entry
+        listing = sorted(found.items())
     at, given = bisect.bisect_left(listing, (position + 1,)), bytearray()
     if has_more := at < len(listing):
         tree.listings = dict([*tree.listings.items(), (inode, listing)][-_KEPT:])
@@ -52,9 +61,9 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     return True
 
 
-def _read(tree: Tree, link: str, path: str, device: int) -> list[tuple[int, bytes]]:
-    """Each position, with the entries that have it."""
-    found, buffer = dict[int, bytes](), ctypes.create_string_buffer(1 << 15)
+def _read(tree: Tree, link: str, path: str) -> dict[bytes, tuple[int, bytes]]:
+    """Each name, with its position and its entry."""
+    found, device, buffer = {}, os.stat(link).st_dev, ctypes.create_string_buffer(1 << 15)
     folder = restorable.open_as_before(link, os.O_RDONLY | os.O_DIRECTORY)
     try:
         while count := syscall("getdents64", folder, buffer, len(buffer)):
@@ -66,7 +75,7 @@ def _read(tree: Tree, link: str, path: str, device: int) -> list[tuple[int, byte
                 if name not in _FIRST:
                     tree.identities.note_listed(f"{path}/{os.fsdecode(name)}")
                 entry = _ENTRY.pack(tree.identities.known((device, number))[1], position, size, kind) + name
-                found[position] = found.get(position, b"") + entry.ljust(size, b"\0")
+                found[name] = position, entry.ljust(size, b"\0")
     finally:
         os.close(folder)
-    return sorted(found.items())
+    return found

@@ -78,8 +78,6 @@ def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -
         folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
         links = list[str]()
         host, differs, is_redirected = view.resolve(task, folder, text, follows, links.append)
-        if (open_flags(name, arguments) or 0) & os.O_DIRECTORY and (listed := view.listed_instead(host)):
-            host, is_redirected = listed, True
         found.append(NamedPath(place.argument, text, host, differs or is_redirected, is_redirected, links))
     return found
 

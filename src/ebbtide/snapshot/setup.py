@@ -12,6 +12,7 @@ from ebbtide.snapshot.stand_in import StandIn
 HOME = "/ebbtide-rank"
 TEMPORARY = f"{HOME}/tmp"
 JOB_FOLDER = f"{HOME}/job"
+WITHHELD = f"{HOME}/withheld"  # in the place of a secret that was not shipped, a link leads to its path below this
 
 
 class Mode(enum.Enum):
@@ -69,3 +70,10 @@ class Ending(Struct, frozen=True):
 
 def is_within(path: str, folder: str) -> bool:
     return path.startswith(folder) and path[len(folder) : len(folder) + 1] in ("", "/")
+
+
+def on_withheld(target: str) -> str:
+    return (
+        f"the job needs {target.removeprefix(WITHHELD)}, which was not shipped since it seems to hold a secret. "
+        "Submit it again, and name that file with --include or, if a program can do without it, in .ebbtideignore"
+    )

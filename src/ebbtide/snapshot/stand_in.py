@@ -6,7 +6,6 @@ It also works the other way round: a path that leads out of what was shipped rea
 
 import os
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
 
 ABOVE_MEMBER = ".ebbtide-above"  # of a bundle: the user's folders that were not shipped, but hold something that was
@@ -58,17 +57,13 @@ class StandIn:
             path = parent
         return path not in self.above and self.is_the_jobs(path)
 
-    def listed_instead(self, folder: str, inside: str) -> str | None:
-        """A folder above the shipped files is all but empty in the copy, so `../*.dat` must look in the user's own.
-
-        That is not done once the job has put something there, or on a machine that does not see the user's files.
-        """
-        if not folder.startswith(inside) or (path := self.origin + folder[len(inside) :]) not in self.above:
+    def listed_too(self, folder: str) -> str | None:
+        """A folder above the shipped files has the names of both its copy and the machine's own. Returns the other."""
+        if (path := folder.removeprefix(self.real_copy).rstrip("/")) not in self.above:
             return None
-        with suppress(OSError):
-            if all(os.path.lexists(f"{path}/{name}") for name in os.listdir(self.copy + path)):
-                return path or "/"
-        return None
+        if folder.startswith(self.real_copy):
+            return path or "/"
+        return self.real_copy + path if path and os.path.lexists(self.directory) else None
 
 
 class Guide:

@@ -50,10 +50,6 @@ class View:
                 return inside + path[len(alias) :]
         return path
 
-    def listed_instead(self, folder: str) -> str | None:
-        """The machine's own folder, if a rank is to list that in place of this folder of the host's."""
-        return self._stand_in.listed_instead(self.inside(folder), self._copy) if self._stand_in else None
-
     def from_kernel(self, path: str) -> str:
         """This host's name for a path that /proc shows for the rank."""
         return self.outside(path) if self._mounted else path

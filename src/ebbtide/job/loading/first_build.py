@@ -4,11 +4,11 @@ The build runs in a copy of the user's files. The modules that it loads there ar
 """
 
 import atexit
-import logging
+import operator
 import os
 import sys
 import tempfile
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
@@ -17,19 +17,18 @@ from typing import Any
 
 from msgspec import Struct, structs
 
+from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
+from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile
 from ebbtide.job.loading.program import MAIN_NAMES
-from ebbtide.job.loading.project import Plan, SeenImports, check_bundles, plan
+from ebbtide.job.loading.project import ON_SECRETS, Plan, SeenImports, check_bundles, is_personal, plan
 from ebbtide.job.loading.trial_copy import TrialCopy
 from ebbtide.job.loading.trial_program import TrialProgram
+from ebbtide.job.loading.whole_folder import MOST_BYTES
 from ebbtide.job.process import fresh
-
-log = logging.getLogger(__name__)
-
-_MOST_NAMED = 5
 
 
 class BuildReport(Struct, frozen=True):
@@ -51,12 +50,16 @@ def build(
     optional: Iterable[str] = (),
     variables: Mapping[str, str] = {},
     python: str = sys.executable,
+    planning: Callable[..., Plan] = operator.call,
 ) -> tuple[Plan, BuildReport]:
     """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
     attempt = partial(_build_in_copy, dict(params), set(optional), {**variables, **python_path(variables)}, python)
-    built = attempt(plan(target, include), sees_all=True)
-    chosen = plan(target, include, built.seen)
+    built = attempt(planning(plan, target, include), sees_all=True)
+    chosen = planning(plan, target, include, built.seen)
+    if data := _unnamed_data(chosen, built):
+        built.seen.files.extend(map(str, data))
+        chosen = planning(plan, target, include, built.seen)
     check_bundles(chosen, built.seen)
     unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
     if found := unshipped & {Path(one.path).resolve() for one in built.inputs}:
@@ -70,8 +73,10 @@ def build(
             raise JobError(f"{advice}. Without them, {error}") from None
         if _outline(again) != _outline(built):
             raise JobError(advice)
-    _name("The build has read files that the blocks will lack", built.read.difference(chosen.files), chosen)
-    _name("These hidden files are not shipped", chosen.hidden, chosen)
+    chosen.remark("These files are shipped too, since the build has read them", data)
+    chosen.remark("The build has read files that the blocks will lack", built.read.difference(chosen.files))
+    chosen.remark("These hidden files are not shipped, unless --include names them", chosen.hidden)
+    chosen.remark(ON_SECRETS, chosen.withheld)
     return replace(chosen, keeps_times=True), built
 
 
@@ -85,10 +90,24 @@ def _outline(built: BuildReport) -> tuple[int, set[tuple[tuple[str, ...], str | 
     return built.blocks, {(one.names, one.dataset) for one in built.inputs}
 
 
-def _name(what: str, paths: Iterable[Path], chosen: Plan) -> None:
-    if names := sorted(os.path.relpath(path, chosen.file.parent) for path in paths):
-        more = f" and {len(names) - _MOST_NAMED:,} more" if names[_MOST_NAMED:] else ""
-        log.warning("%s, unless --include names them: %s%s", what, ", ".join(names[:_MOST_NAMED]), more)
+def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
+    """The further files that the build has read. Each block builds the job again, and might silently do without."""
+    home, inputs, room = chosen.file.parent, {Path(one.path).resolve() for one in built.inputs}, MOST_BYTES
+    data, private = [], ClusterFiles(home)
+    for path in sorted(built.read.difference(chosen.files)):
+        if (real := path.resolve()) in inputs or "__pycache__" in path.parts or not path.is_file():
+            continue
+        name, size = Path(os.path.relpath(path, home)), path.stat().st_size
+        is_secret = is_personal(path) or path in private or CREDENTIALS.intersection(real.parts)
+        if size <= room and not is_secret:
+            data.append(path)
+            room -= size
+        elif not any(IgnoreFile(home).ignores(one.parts, one != name) for one in (name, *name.parents[:-1])):
+            raise JobError(
+                f"building the job reads {name}, which {'may be secret' if is_secret else 'is large'}, and so is not "
+                f"shipped unasked. Name it with --include or, if the blocks can do without it, in {IGNORE_FILE}"
+            )
+    return data
 
 
 def _build_in_copy(
@@ -109,7 +128,7 @@ def _build_in_copy(
 
 
 def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[str], sees_all: bool) -> BuildReport:
-    copy = TrialCopy(top)
+    copy = TrialCopy(top, chosen.copies)
     inputs = _Inputs(copy, [chosen.file.parent, Path.cwd()])
     program = TrialProgram(chosen, copy).enter()
     use_source(inputs)

@@ -4,10 +4,12 @@ import ctypes
 import os
 import re
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from ebbtide.job.api import JobError
+from ebbtide.job.environment import looks_secret
 
 IGNORE_FILE = ".ebbtideignore"
 CREDENTIALS = frozenset(
@@ -18,6 +20,9 @@ UNLESS_SPELT = CREDENTIALS | {".git", ".hg", ".svn", "__pycache__"}
 
 _fnmatch = ctypes.CDLL(None).fnmatch  # Python's own knows neither backslashes nor classes such as [[:digit:]]
 _WITHOUT_LAST_SPACES = re.compile(r"(?: *(?:\\.|[^ ]))*")
+_STARS_AFTER_TEXT = re.compile(rb"([^*?[\\]*[^*?[\\/])(\*\*+(?:/.*)?)")
+_PRIVATE_KEY = re.compile(r"PRIVATE KEY( BLOCK)?-----(\s|\\[rn])+\w|^PuTTY-User-Key-File")
+_SETTING = re.compile(r"""\b([\w-]{1,99})["']?[ \t]*[=:][ \t]*["']?([^\s"'{]*)""")
 
 
 class _Line(NamedTuple):
@@ -25,6 +30,16 @@ class _Line(NamedTuple):
     is_anchored: bool
     only_folders: bool
     takes_back: bool
+    text: str
+
+    def matches(self, parts: list[bytes], as_older_git: bool) -> bool:
+        """Before 2.52, git took the plain start off a pattern such as `da**/x`, and let the stars match any folders."""
+        if not self.is_anchored:
+            return bool(_fnmatch(self.parts[0], parts[-1], 0) == 0)
+        if as_older_git and (found := _STARS_AFTER_TEXT.fullmatch(b"/".join(self.parts))):
+            path, (start, rest) = b"/".join(parts), found.groups()
+            return path.startswith(start) and _matches(rest.split(b"/"), path.removeprefix(start).split(b"/"))
+        return _matches(self.parts, parts)
 
 
 class IgnoreFile:
@@ -40,23 +55,39 @@ class IgnoreFile:
             raise JobError(f"cannot read {path}: it holds NUL characters, as UTF-16 does; save it as UTF-8")
         self._last_first = [_parse(line) for line in reversed(text.split("\n")) if line and line[0] != "#"]
 
-    def ignores(self, name: Sequence[str], is_folder: bool) -> bool:
+    def ignores(self, name: Sequence[str], is_folder: bool, is_secret: bool = False) -> bool:
         """`name` has the parts of a path from the file's folder. The caller has asked about the folders above it."""
-        parts, must_be_spelt = [os.fsencode(part) for part in name], name[-1] in UNLESS_SPELT
-        for line in self._last_first:
-            if (line.only_folders and not is_folder) or (
-                must_be_spelt and line.takes_back and line.parts[-1] != parts[-1]
-            ):
-                continue
-            if _matches(line.parts, parts) if line.is_anchored else _fnmatch(line.parts[0], parts[-1], 0) == 0:
-                return not line.takes_back
-        return must_be_spelt
+        parts, must_be_spelt = [os.fsencode(part) for part in name], is_secret or name[-1] in UNLESS_SPELT
+        lines = [line for line in self._last_first if is_folder or not line.only_folders]
+        lines = [line for line in lines if not (must_be_spelt and line.takes_back and line.parts[-1] != parts[-1])]
+        gits = {False, any("**" in line.text for line in lines)}
+        answers = {
+            next((not one.takes_back for one in lines if one.matches(parts, git)), must_be_spelt) for git in gits
+        }
+        if len(answers) > 1:
+            text = next(line.text for line in lines if line.matches(parts, True) != line.matches(parts, False))
+            raise JobError(
+                f"versions of git differ on whether {'/'.join(name)} matches `{text}` in {IGNORE_FILE}. "
+                "Write `*` for a part of one name, or `*/**` for any folders too"
+            )
+        return answers.pop()
+
+
+def holds_secret(path: Path, name: Sequence[str]) -> bool:
+    """Whether the file has a private key or, if it is hidden or called *.env, a setting that looks secret."""
+    text = ""
+    with suppress(OSError):
+        if path.is_file() and path.stat().st_size < 1 << 16:
+            text = path.read_text("utf-8", "replace")
+    has_settings = any(part.startswith(".") or part.endswith(".env") for part in name if part != "..")
+    settings = _SETTING.findall(text) if has_settings else []
+    return bool(_PRIVATE_KEY.search(text)) or any(looks_secret(*setting) for setting in settings)
 
 
 def _parse(line: str) -> _Line:
     pattern = _WITHOUT_LAST_SPACES.findall(line)[0].removeprefix("!")
     body = os.fsencode(pattern.removesuffix("/"))
-    return _Line(body.removeprefix(b"/").split(b"/"), b"/" in body, pattern.endswith("/"), line.startswith("!"))
+    return _Line(body.removeprefix(b"/").split(b"/"), b"/" in body, pattern.endswith("/"), line.startswith("!"), line)
 
 
 def _matches(pattern: list[bytes], parts: list[bytes]) -> bool:

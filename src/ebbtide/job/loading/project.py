@@ -1,11 +1,12 @@
 """Works out which files of a user's project a job needs, by reading its imports. It runs none of the user's code."""
 
 import ast
+import logging
 import os
 import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from importlib.machinery import EXTENSION_SUFFIXES
 from pathlib import Path
@@ -16,10 +17,14 @@ from msgspec import Struct
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
 from ebbtide.job.environment import looks_secret
-from ebbtide.job.loading.ignoring import CREDENTIALS, UNLESS_SPELT
+from ebbtide.job.loading.ignoring import CREDENTIALS, UNLESS_SPELT, holds_secret
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.loading.program import BESIDE_REAL_FILE, PACKAGE_MARK, find_installed, split_target
 
+log = logging.getLogger(__name__)
+
+ON_SECRETS = "These files seem to hold secrets, and are not shipped unless --include names each"
+_MOST_NAMED = 5
 _OF_THE_USERS_TOOLS = re.compile(r"\.env(rc|\..*)?|\..*(history|_cache|\.sw.)|\.(DS_Store|ipynb_checkpoints|nfs.*)")
 
 
@@ -29,7 +34,7 @@ class SeenImports(Struct, frozen=True):
     modules: list[str] = []  # top-level names
     folders: list[str] = []  # that the job added to `sys.path`
     installed: list[str] = []  # the top-level names that it imported from elsewhere
-    files: list[str] = []  # whose code it ran
+    files: list[str] = []  # whose code it ran, or whose data it read
     bundles: dict[str, list[str]] = {}  # the value of `BUNDLE` in each of those that is a module
     entries: dict[str, str] = {}  # the absolute paths by which `sys.path` named any of `folders`
 
@@ -49,12 +54,22 @@ class Plan:
     above: list[Path] = field(default_factory=list)  # folders that are not shipped, but hold something that is
     import_folders: dict[str, str] = field(default_factory=dict)  # as in `JobSpec`
     hidden: list[Path] = field(default_factory=list)  # what stays behind, in the folders that were named
+    withheld: list[Path] = field(default_factory=list)  # secrets that nobody named. A rank that opens one is stopped
+    copies: dict[Path, Path] = field(default_factory=dict)  # to be read in the place of some of the files
+    versions: dict[Path, tuple[int, int, int]] = field(default_factory=dict)  # that files and inputs must still have
+
+    def remark(self, what: str, paths: Iterable[Path]) -> None:
+        """Tells the user of these files, if there are any."""
+        if names := sorted(os.path.relpath(path, self.file.parent if self.entry else self.file) for path in paths):
+            more = f" and {len(names) - _MOST_NAMED:,} more" if names[_MOST_NAMED:] else ""
+            log.warning("%s: %s%s", what, ", ".join(names[:_MOST_NAMED]), more)
 
 
 class Gathered(NamedTuple):
     files: set[Path]
     hidden: set[Path]  # as in `Plan`
     sources: set[Path]  # the folders in which modules were found
+    withheld: set[Path]  # as in `Plan`
 
 
 @dataclass
@@ -83,17 +98,19 @@ def plan(target: str, include: Iterable[str | os.PathLike[str]] = (), seen: Seen
     package_root = Path(os.path.abspath(given_root or "/")) if marked else _find_package_root(main, needs)
     home = package_root or main.parent  # its real path is the one from which `..` leads on
     main, package_root = home.resolve() / main.relative_to(home), package_root and home.resolve()
-    files, hidden, sources = gather(main, package_root, patterns, seen)
+    files, hidden, sources, withheld = gather(main, package_root, patterns, seen)
     moved = {entry: Path(folder) for entry, folder in seen.entries.items() if Path(folder) in sources}
     if not package_root and main.resolve().parent != main.parent:
         moved[BESIDE_REAL_FILE] = main.resolve().parent
-    root = Path(os.path.commonpath([package_root or main.parent, *moved.values(), *(file.parent for file in files)]))
+    folders = (file.parent for file in files | withheld)
+    root = Path(os.path.commonpath([package_root or main.parent, *moved.values(), *folders]))
     entry = str(main.relative_to(root))
     if package_root:
         entry = "/".join([*package_root.relative_to(root).parts, ".", str(main.relative_to(package_root))])
     size = sum(file.stat().st_size for file in files)
     places = {entry: str(folder.relative_to(root)) for entry, folder in moved.items()}
-    return Plan(root, main, f"{entry}:{name}", sorted(files), size, import_folders=places, hidden=sorted(hidden))
+    chosen = Plan(root, main, f"{entry}:{name}", sorted(files), size, import_folders=places)
+    return replace(chosen, hidden=sorted(hidden), withheld=sorted(withheld))
 
 
 def outside_imports(chosen: Plan, seen: SeenImports) -> set[str]:
@@ -214,11 +231,12 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
     folders = [home, main.parent, *([] if package_root else [main.resolve().parent]), *map(Path, seen.folders)]
     if main in (private := ClusterFiles(home)):
         raise JobError(f"cannot ship {main}: it lies among a cluster's own files")
-    hidden, sources = set[Path](), set[Path]()
+    hidden, sources, spelt = set[Path](), set[Path](), set[Path]()
 
     def named(patterns: Iterable[str], file: Path) -> list[Path]:
-        matches = (path for one in patterns for path in _match(one, [main.parent, file.parent], home, private))
-        return [path for match in matches for path in _files(match, private, hidden, is_top=match == home)]
+        matches = [(one, path) for one in patterns for path in _match(one, [main.parent, file.parent], home, private)]
+        spelt.update(match for one, match in matches if match.name == Path(one).name)
+        return [path for _, match in matches for path in _files(match, private, hidden, is_top=match == home)]
 
     wanted = [main, *map(Path, seen.files), *named(patterns, main)]
     matched = set()
@@ -253,7 +271,9 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
                 modules.append(file.relative_to(home).parts[0])
     # A folder whose hidden files were named is not empty.
     chosen -= {file.parent for file in chosen} | {file for file in chosen if file.resolve() in private.key_files}
-    return Gathered(chosen, hidden - chosen - {folder for file in chosen for folder in file.parents}, sources)
+    withheld = {file for file in chosen - spelt if file.suffix != ".py" and holds_secret(file, [file.name])}
+    hidden -= chosen | {folder for file in chosen for folder in file.parents}
+    return Gathered(chosen - withheld, hidden, sources, withheld)
 
 
 def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFiles) -> list[Path]:
@@ -292,7 +312,7 @@ def _files(path: Path, private: ClusterFiles, hidden: set[Path] | None = None, i
     elif path.is_dir():
         children = [child for child in path.iterdir() if child.name != "__pycache__"]
         dotted = (child for child in children if child.name.startswith("."))
-        left_out = {child for child in dotted if hidden is None or is_top or _is_personal(child)}
+        left_out = {child for child in dotted if hidden is None or is_top or is_personal(child)}
         if hidden is not None:
             hidden |= left_out
         if len(left_out) == len(children):
@@ -301,10 +321,11 @@ def _files(path: Path, private: ClusterFiles, hidden: set[Path] | None = None, i
             yield from _files(child, private, hidden)
 
 
-def _is_personal(path: Path) -> bool:
+def is_personal(path: Path) -> bool:
     if path.name in UNLESS_SPELT or _OF_THE_USERS_TOOLS.fullmatch(path.name) or os.path.exists(path / "pyvenv.cfg"):
         return True
     if not os.access(path, os.R_OK):
         return True
     is_small = path.is_file() and path.stat().st_size < 1 << 16
-    return looks_secret(path.name[1:], (is_small and path.read_text("utf-8", "replace")) or path.name)
+    text = (is_small and path.read_text("utf-8", "replace")) or path.name
+    return any(looks_secret(word, text) for word in path.name.split(".")) or holds_secret(path, [".env"])

@@ -14,6 +14,7 @@ from typing import IO
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.project import Plan
+from ebbtide.snapshot.setup import WITHHELD
 from ebbtide.snapshot.stand_in import ABOVE_MEMBER
 
 SMALL_FILE_BYTES = 1 << 20  # a larger file is not compressed
@@ -31,8 +32,9 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
     """
     paths = {str(path.relative_to(chosen.root)): path for path in chosen.files} | chosen.added
     written, twins = [], _hard_links(paths) if chosen.above else {}
+    paths = {name: chosen.copies.get(path, path) for name, path in paths.items()}
     try:
-        versions = {path: version_of(path) for path in paths.values()}
+        versions = {path: chosen.versions.get(path) or version_of(path) for path in paths.values()}
         with zipfile.ZipFile(file, "w") as zipped:
             for name, path in paths.items():
                 if name in twins:
@@ -48,7 +50,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
                 written.append((path, member))
-            for path, target in sorted(chosen.links.items()):
+            for path, target in sorted((chosen.links | {one: f"{WITHHELD}{one}" for one in chosen.withheld}).items()):
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
                 member.comment = b"%d" % path.lstat().st_mtime_ns if chosen.keeps_times else b""
                 zipped.writestr(member, os.fsencode(target))

@@ -6,7 +6,7 @@ import shutil
 import stat
 import sys
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -26,8 +26,8 @@ class TrialCopy:
     its folder for modules and inputs. A file that is only listed is hollow: it has its size, but not yet its contents.
     """
 
-    def __init__(self, top: Path) -> None:
-        self.top = top
+    def __init__(self, top: Path, copies: Mapping[Path, Path] = {}) -> None:
+        self.top, self._copies = top, copies  # as in `Plan`
         self.looked_at: set[Path] = set()  # originals that the job has found without their being shipped
         self.read: set[Path] = set()  # those of them that it has opened
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
@@ -148,7 +148,7 @@ class TrialCopy:
             self._hollow.remove(original)
             place.unlink()
             try:
-                shutil.copyfile(original, place)
+                shutil.copyfile(self._copies.get(original, original), place)
             except OSError:
                 place.unlink(missing_ok=True)
                 raise

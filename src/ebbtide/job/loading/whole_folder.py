@@ -13,7 +13,7 @@ from pathlib import Path
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.base.text import size_text
 from ebbtide.job.api import JobError
-from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, UNLESS_SPELT, IgnoreFile
+from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, UNLESS_SPELT, IgnoreFile, holds_secret
 from ebbtide.job.loading.project import Plan
 
 MOST_BYTES, MOST_FILES = 1 << 30, 20_000  # apart from those that `include` names
@@ -25,7 +25,7 @@ _Name = tuple[str, ...]  # the parts of a path from the directory, which may lea
 def plan_folder(root: Path, include: Sequence[str] = ()) -> Plan:
     """`include` names files, folders or patterns that go whatever the ignore file and the limits say."""
     walk = _Walk(root)
-    named = {path for pattern in include for path in walk.named(pattern)}
+    named = {path: name for pattern in include for path, name in walk.named(pattern)}
     others: dict[Path, tuple[_Name, int]] = {}
     size = 0
     for path, name in walk.unnamed():
@@ -38,8 +38,13 @@ def plan_folder(root: Path, include: Sequence[str] = ()) -> Plan:
     folders = {folder for parent in {path.parent for path in paths} for folder in (parent, *parent.parents)}
     above = {folder for folder in folders - paths if paths.isdisjoint(folder.parents)}
     links = {path: os.readlink(path) for path in paths if path.is_symlink()}
-    files = sorted((paths | folders) - above - links.keys())
-    return Plan(Path("/"), root, "", files, sum(map(_size, files)), links, keeps_times=True, above=sorted(above))
+    names = named | {path: name for path, (name, _) in others.items()}
+    unspelt = paths - links.keys() - {way_to(root / pattern)[-1] for pattern in include}
+    secret = (path for path in unspelt if holds_secret(path, names.get(path, ())))
+    withheld = sorted(path for path in secret if walk.ignore_file.ignores(names[path], False, is_secret=True))
+    files = sorted((paths | folders).difference(above, links, withheld))
+    size = sum(map(_size, files))
+    return Plan(Path("/"), root, "", files, size, links, keeps_times=True, above=sorted(above), withheld=withheld)
 
 
 def way_to(path: Path) -> list[Path]:
@@ -80,7 +85,7 @@ class _Walk:
     """Lists the real paths of what is in a directory, and of what its links lead to outside it."""
 
     def __init__(self, root: Path) -> None:
-        self._root, self.private, self._ignore_file = root, ClusterFiles(root), IgnoreFile(root)
+        self._root, self.private, self.ignore_file = root, ClusterFiles(root), IgnoreFile(root)
         self._followed: set[Path] = set()
         self._spelt: _Name | None = None  # the parts of the pattern that is being listed, if one is
 
@@ -88,14 +93,14 @@ class _Walk:
         self._followed, self._spelt = set(), None
         return self._below(self._root, ())
 
-    def named(self, pattern: str) -> Iterator[Path]:
+    def named(self, pattern: str) -> Iterator[tuple[Path, _Name]]:
         self._followed, self._spelt = set(), Path(pattern).parts
         for found in self._matches(pattern):
             name = found.relative_to(self._root).parts
             if not UNLESS_SPELT.intersection(name).difference(self._spelt):
                 *links, folder = way_to(found.parent)
-                yield from links
-                yield from (path for path, _ in self._below(Path(os.path.normpath(folder / found.name)), name))
+                yield from ((link, name) for link in links)
+                yield from self._below(Path(os.path.normpath(folder / found.name)), name)
 
     def _matches(self, pattern: str) -> list[Path]:
         path = Path(os.path.abspath(self._root / pattern))
@@ -127,7 +132,7 @@ class _Walk:
     def _leaves_out(self, path: Path, name: _Name) -> bool:
         if self._spelt is not None:
             return path.name in UNLESS_SPELT
-        return self._ignore_file.ignores(name, os.path.isdir(path)) or os.path.exists(path / "pyvenv.cfg")
+        return self.ignore_file.ignores(name, os.path.isdir(path)) or os.path.exists(path / "pyvenv.cfg")
 
     def _behind(self, link: Path, name: _Name) -> Iterator[tuple[Path, _Name]]:
         """What lies in the directory goes or stays by its own name, unless a pattern has asked for the link."""
