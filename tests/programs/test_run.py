@@ -310,3 +310,21 @@ def test_a_listing_above_the_directory_has_the_users_names_and_the_jobs(start, c
     script = "echo new > ../new.dat; cat ../*.dat ${CASE%/*}/*.dat; find .. -type f | sort"
     out = start(script).communicate(timeout=PATIENCE_S)[0]
     assert out.split() == b"old new old new ../mesh.dat ../new.dat".split()
+
+
+def test_a_second_run_keeps_the_parts_of_the_first_ones_common_log(tmp_path, case):
+    with quick_cluster(tmp_path, speed=30, stores={"shared": ""}) as cluster:
+        for word in "ab":
+            command = ["run", "-C", cluster.directory, "-n", "2", "sh", "-c", f"echo {word}$PMI_RANK >> log.txt"]
+            subprocess.run([BIN / "ebbtide", *command], cwd=case, stdin=DEVNULL, check=True)
+    assert {line for path in case.iterdir() for line in path.read_text().split()} == {"a0", "a1", "b0", "b1"}
+
+
+def test_a_resume_while_the_output_is_being_read_does_not_change_the_files(start, client, job, case, go):
+    process = start("seq 100000; echo gave up > report; exit 3", bufsize=0)
+    process.stdout.read(1)  # the rest fills the pipe, and holds the command up
+    eventually((case / "report").exists)
+    client.resume(job)
+    eventually(lambda: client.job(job).term > 1, PATIENCE_S)
+    assert b"has been resumed" in process.communicate(timeout=PATIENCE_S)[1]
+    assert (process.returncode, (case / "report").read_text()) == (3, "gave up\n")

@@ -111,7 +111,11 @@ def _see_through(
         if not job.has_stopped:
             return signals.die() if signals.first else UNKNOWN_END
         with holding_up_down(patient, job):
-            failures = relay.finish(job.state in api.ENDED) + _bring_back(patient, job.id, folder)
+            # The files come first, since the job can be resumed while a slow reader holds the output up.
+            failures = _bring_back(patient, job.id, folder) + relay.finish(job.state in api.ENDED)
+    with suppress(ClientError):
+        if job.how_to_resume and client.with_patience(0).job(job.id).term != job.term:
+            failures.append(f"{job.id} has been resumed meanwhile, so some of its output or files may be from then")
     on_end = _remarks_on_end(job)
     for remark in *failures, *(on_input if on_end else ()), *on_end:
         say(remark)

@@ -128,6 +128,8 @@ class _Update:
                 name = path
                 while name in entries or (name != path and name in versions):
                     name = name.with_stem(f"{name.stem}.rank-{rank}")
+                    if name in self._folder.versions:  # as the part of an earlier run is, which the job has not touched
+                        name = name.with_stem(f"{name.stem}.{self._job}")
                 entries[name] = structs.replace(entry, inode=inodes.setdefault((rank, entry.inode), len(inodes)))
             if name != path:
                 self._outcome.remarks.append(
