@@ -1,19 +1,27 @@
 """Faults of the stores that are still open."""
 
 import os
+from contextlib import suppress
 
+import boto3
 import pytest
 
+from ebbtide.cluster import ClusterConfig, ConfigError, configure
 from ebbtide.runtime.actions import StorePart
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.mapped_files import store_for_all_jobs
+from ebbtide.store.redundancy import DamagedError
+from tests.cluster.test_store_ports import plan_of
+from tests.conftest import copy_of
 from tests.known_issues.shown import Shown, expect
+from tests.rank import jobs
 from tests.sim.world import World
 from tests.store.test_garage_nodes import through
 from tests.store.test_garage_under_load import NEVER_S, garage, writes_are_held_by  # noqa: F401
-from tests.store.test_images import library
-from tests.store.test_mapped_files import bytes_read_by
+from tests.store.test_images import Saves, library, noise, rank_of
+from tests.store.test_mapped_files import bytes_read_by, erase, save
+from tests.store.test_marks import bucket, front, mock_s3  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="a silent node is waited for until `rpc_timeout_s`")
@@ -45,3 +53,60 @@ def test_jobs_that_start_together_take_turns_at_their_first_saves():
         world.kernel.run(30.0, lambda: uploading == jobs)
     assert uploading
     expect(uploading != jobs, f"all {len(jobs)} jobs upload at once")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="both kept checkpoints refer to one stream of unchanged pages")
+def test_two_lost_objects_spoil_only_one_of_the_two_kept_checkpoints(tmp_path):
+    saves, readable = Saves(tmp_path), []
+    for _ in range(2):
+        saves.save({0: rank_of(noise(1, 20))})
+    saves.blobs.delete(lost := saves.blobs.keys("jobs/job/written/")[:2])
+    for checkpoint in 0, 1:
+        with suppress(DamagedError):
+            readable.append(saves.image(0, checkpoint).read())
+    expect(readable, f"neither can be read without {lost}")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="nothing looks for what a deleted job's worker writes late")
+def test_a_worker_that_outlasts_its_deleted_job_keeps_no_libraries_in_the_store(tmp_path):
+    blobs, files = open_blobs(directory.create(tmp_path / "store")), [library(tmp_path / "libmpi.so", b"code")]
+    save(blobs, "other", files)
+    erase(blobs, "deleted")
+    store_for_all_jobs(blobs, "deleted", files)
+    erase(blobs, "other")
+    expect(not (left := blobs.keys("mapped/")), f"with no job left, the store has {len(left)} objects of libraries")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="obstore can neither list nor delete versions")
+def test_deleting_a_job_leaves_no_versions_in_a_versioned_bucket(mock_s3, bucket):  # noqa: F811
+    session = boto3.Session(bucket.access_key, bucket.secret_key, region_name=bucket.region)
+    s3, blobs = session.client("s3", endpoint_url=mock_s3), open_blobs(bucket)
+    s3.put_bucket_versioning(Bucket=bucket.bucket, VersioningConfiguration={"Status": "Enabled"})
+    save(blobs, "job", [])
+    erase(blobs, "job")
+    assert not blobs.keys("jobs/")
+    left = s3.list_object_versions(Bucket=bucket.bucket).get("Versions", [])
+    expect(not left, f"{len(left)} versions are left")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="`first_port` of a replicated cluster cannot change")
+def test_a_stopped_cluster_can_be_moved_off_a_fixed_port_that_is_taken(tmp_path):
+    def fixed_at(first_port):
+        return configure(ClusterConfig(str(tmp_path / "cluster"), replicated=True, first_port=first_port))
+
+    taken = plan_of(fixed_at(22_000))["etcd"][0]["client_port"]
+    try:
+        assert plan_of(fixed_at(23_000))["etcd"][0]["client_port"] != taken
+    except ConfigError as error:
+        raise Shown(error) from None
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="`--from` takes states and files, and no images")
+def test_a_job_starts_from_one_that_kept_a_count_on_self(client, tmp_path):
+    def run(iterations, **options):
+        params = {"iterations": iterations, "on_self": True}
+        return client.wait(client.submit(f"{copy_of(jobs, tmp_path)}:Counts", params, workers=1, **options).id, 100)
+
+    longer = run(6, from_job=run(3).id)
+    expect(longer.state == "completed", longer.error)
+    assert client.result(longer.id).tolist() == client.result(run(6).id).tolist()

@@ -22,7 +22,7 @@ from ebbtide.agent.logs import Logs
 from ebbtide.arithmetic import probes
 from ebbtide.base import niceness
 from ebbtide.base.history import History
-from ebbtide.base.linux import file_limit, tree_cpu_s
+from ebbtide.base.linux import file_limit, memfd_create, replace_memfd, tree_cpu_s
 from ebbtide.base.task_folders import temporary_folders
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job import packages
@@ -40,7 +40,6 @@ from ebbtide.protocol.agent_settings import (
 from ebbtide.protocol.control import HEARTBEAT_S, MachineReport, Orders
 from ebbtide.protocol.peer import Notice, Served
 from ebbtide.runtime.mesh import AGENT, BUSY_AGENT, PREEMPTED_AGENT, target_name
-from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.transport import sockets
 from ebbtide.transport.link import DialledLink
@@ -95,7 +94,7 @@ class Agent:
         self._log_owners: dict[int, tuple[str, int]] = {}  # by process, the job and task in whose log its output goes
         # By job; one that returns gets a new folder, as the old may still be being removed.
         self._folders: dict[str, Path] = {}
-        self._store_file = self._directory / "jobs" / f"store-{self._incarnation}"
+        self._store_file = memfd_create("ebbtide-store")  # it holds a key, which no disk should keep
         self._store_written: S3Spec | None = None
         self._arithmetic = probes.LiveFingerprint()
         self._packages_as_of: list[int] | None = None  # the `folder_times` of those that this link has carried
@@ -185,7 +184,7 @@ class Agent:
     def _pass_on_store(self) -> None:
         if (store := self._machine.newer_store) != self._store_written:
             with contextlib.suppress(OSError):  # the orders come again
-                disk.replace(self._store_file, msgspec.msgpack.encode(store))
+                replace_memfd(self._store_file, msgspec.msgpack.encode(store))
                 self._store_written = store
 
     def _crash(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -239,7 +238,7 @@ class Agent:
                     cores=self._cores,
                     network=settings.network,
                     lifeline=self._lifeline,
-                    store_file=os.path.abspath(self._store_file),
+                    store_file=f"/proc/{os.getpid()}/fd/{self._store_file}",
                 )
                 self._children.start_template(process, base, job_settings)
             case machine.StartTask(process, template, order):

@@ -28,6 +28,14 @@ def memfd_create(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
+def replace_memfd(descriptor: int, data: bytes) -> None:
+    """Whoever opens it through /proc reads either all of the old contents or all of the new."""
+    with open(memfd_create("ebbtide"), "wb") as file:
+        file.write(data)
+        file.flush()
+        os.dup2(file.fileno(), descriptor, inheritable=False)
+
+
 def pidfd_open(pid: int) -> int:
     return _syscall(_PIDFD_OPEN, pid, 0)
 

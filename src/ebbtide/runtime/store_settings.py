@@ -1,7 +1,7 @@
 """Lets a running task follow a change of the checkpoint store's settings, such as a new S3 key.
 
-The controller sends its settings with its orders, and the agent writes any change to a file. A task looks there when a
-call fails, which is always retried.
+The controller sends its settings with its orders, and the agent writes any change to a file in memory. A task looks
+there when a call fails, which is always retried.
 """
 
 import contextlib
@@ -19,7 +19,7 @@ _file: Path | None = None
 
 
 def follow(file: Path) -> None:
-    """The file does not exist until there is a change."""
+    """The file is empty until there is a change."""
     global _file
     _file = file
 
@@ -47,7 +47,7 @@ class _Following:
         return call
 
     def _reopen(self) -> None:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, msgspec.DecodeError):
             spec = msgspec.msgpack.decode(self._file.read_bytes(), type=S3Spec)
             if spec != self._spec:
                 self._spec, self._blobs = spec, open_blobs(spec)
