@@ -234,3 +234,26 @@ async def test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job
         await run.checkpoint()
         assert spy.call_args_list.count(call(f"/proc/{fellow.rank.pid}/maps")) == 1
         assert call(f"/proc/{stranger.rank.pid}/maps") not in spy.call_args_list
+
+
+AT_ONCE = """
+import os, threading
+f = os.open("f", os.O_WRONLY | os.O_CREAT | {flags})
+def write():
+    for _ in range(20): os.write(f, bytes(1 << 16)), os.writev(f, [bytes(1 << 16)])
+is_child = not os.fork()
+threads = [threading.Thread(target=write) for _ in range(2)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+is_child or os.wait()
+"""
+
+
+@pytest.mark.parametrize("flags", [0, os.O_APPEND])
+async def test_each_of_several_writes_at_once_through_one_descriptor_is_told_with_its_own_range(mode, flags):
+    async with Run(
+        sys.executable, "-c", AT_ONCE.format(flags=flags), mode=mode, watcher=(watcher := Recorder())
+    ) as run:
+        await run.finish()
+    ranges = sorted(tuple(map(int, line.split()[2:4])) for line in watcher.lines if line.startswith("Write"))
+    assert ranges == [(n << 16, n + 1 << 16) for n in range(160)]

@@ -208,8 +208,13 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     if name == "statx":  # libc never makes this call unasked
         return Read(path, opened=False) if tree.watches_reads and not unlinked else None
     tree.maps_files_to_write |= name == "mmap"
-    start, size = _extent(task, name, arguments, position, status.st_size)
     append = "write" in name and bool(flags & os.O_APPEND or (name == "pwritev2" and arguments[5] & _RWF_APPEND))
+    is_placed = not append and (name == "mmap" or (name.startswith("pwrite") and arguments[3] >= 0))
+    for other in () if is_placed else [other for other in tree.tasks.values() if other.writes_to == inode]:
+        other.finish_call(task)  # which may move the position that they share, or the file's end
+        status, position = os.stat(handle), procfs.position_and_flags(task.tid, descriptor)[0]
+    task.writes_to = inode
+    start, size = _extent(task, name, arguments, position, status.st_size)
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path
     end = min(start + size, END) if size >= 0 else END

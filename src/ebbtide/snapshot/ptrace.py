@@ -198,6 +198,7 @@ class Task:
         self.vforked = False  # its parent cannot stop until it has called exec
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
+        self.writes_to: procfs.Inode | None = None  # by the call at which it last stopped, which may still be under way
         self.unfinished: Unfinished | None = None
         self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when
         self._alarm: tuple[threading.Timer, float] | None = None
@@ -266,6 +267,16 @@ class Task:
         except ProcessLookupError:
             return False
         return True
+
+    def finish_call(self, waiter: "Task") -> None:
+        """Returns once it has left its present call, or has ended. The tracer serves that stop in its turn."""
+        with suppress(ProcessLookupError, FileNotFoundError):
+            if not self.is_stopped():
+                self.interrupt()
+            while not (self.is_stopped() or self.stops.killed or self.status()["State"].startswith(("Z", "X"))):
+                waiter.mask()  # fails if an `exec` has killed the waiter, and now needs the tracer to reap it
+                time.sleep(1e-5)
+        self.writes_to = None
 
     def resume(self, deliver: int = 0) -> None:
         if self.suspended:

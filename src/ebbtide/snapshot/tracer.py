@@ -236,7 +236,7 @@ class Tracer:
         return task
 
     def _on_stop(self, task: Task, event: int, number: int) -> None:
-        tree, deliver = self.tree, 0
+        tree, deliver, task.writes_to = self.tree, 0, None
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
         if event == Event.SECCOMP:
             calls.on_call(tree, task)
