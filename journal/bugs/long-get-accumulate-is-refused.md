@@ -1,11 +1,13 @@
-# Under Open MPI, a long `MPI_Get_accumulate` on a target with gaps is refused
+# Under Open MPI, a long `MPI_Get_accumulate` on a target with gaps was refused
 
-Status: open
+Status: partly fixed
 
 **Found by** the generated test of transfers, in which it overran the heap.
 
 **Cause.** Beyond 8 KB, Open MPI 4.1's `pt2pt` component receives into its packed buffer with the window's datatype, and sends from the window as if it were packed.
 
-**So far.** The rank stops before the call, and says why. Splitting the call in two would lose its atomicity. MPICH is not affected.
+**Fix.** MPI makes the call atomic only for each cell, so the library makes it in parts that each fit one fragment. One part for each contiguous run took 17 s in the test, so a part has up to 128.
 
-**Test.** `tests/known_issues/test_mpi_programs.py`.
+**Still open.** Pairs with padding, such as `MPI_DOUBLE_INT`, are not contiguous themselves. With those the rank still stops before the call, and says why.
+
+**Test.** The generated test of transfers no longer skips these cases, and `test_a_rare_call_works_under_both[get_accumulate]` checks the window too. What is open is in `tests/known_issues/test_mpi_programs.py`.

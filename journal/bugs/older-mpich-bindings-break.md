@@ -6,9 +6,8 @@ Status: partly fixed
 
 **Cause.** A rank gets only the C library of MPICH 5.0.2. The older bindings use private names that it lacks.
 
-**Fix.** `mpich_bindings.c` fills in the two constants for weights, and supplies `MPII_Op_set_cxx`.
+**Fix.** `mpich_bindings.c` fills in the two constants for weights, and supplies every function that those libraries lack: for operations and error handlers in C++, and `MPIX_Delete_error_*`.
 
-**Still open.** An error handler that is made through the C++ bindings, and Fortran's `MPIX_Delete_error_*`, end the job with an undefined symbol.
-MPICH 5.0.2 also refuses some reductions that 4.0.2 allows beyond the standard.
+**Still open.** MPICH 5.0.2 refuses, by name, some reductions that 4.0.2 allows beyond the standard: logical ones of `MPI_INTEGER`, and any of `MPI_CHARACTER`.
 
 **Test.** `test_the_bindings_of_an_older_mpich_work`, and `tests/known_issues/test_mpi_programs.py`.

@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from ebbtide.fabric.library import SOURCES
-from tests.fabric.harness import JobFailed, Ranks, run_ranks
+from tests.fabric.harness import run_ranks
 
 OPEN_MPI_4 = "mpicc.openmpi"
 
@@ -36,7 +36,7 @@ def test_a_file_gets_nothing_beside_it_unless_its_shared_pointer_is_in_use(build
     assert list(folder.iterdir()) == [cells]
 
 
-@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "get_accumulate", "sessions"])
+@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions"])
 def test_a_rare_call_works_under_mpich(build, name):
     assert run_ranks([build("rare_calls.c"), name], 2, machines=2) == ["done\n"] * 2
 
@@ -47,23 +47,23 @@ def test_ranks_contend_for_one_cell_of_a_window(build, wrapper):
 
 
 @pytest.mark.parametrize("wrapper", ["mpicc.mpich", OPEN_MPI_4])
-@pytest.mark.parametrize("name", ["send_first", "start_all", "meet_in_finalize"])
+@pytest.mark.parametrize("name", ["send_first", "start_all", "meet_in_finalize", "get_accumulate", "fetch_in_order"])
 def test_a_rare_call_works_under_both(build, wrapper, name):
     assert run_ranks([build("rare_calls.c", compiler=wrapper), name], 2, machines=2) == ["done\n"] * 2
 
 
-def test_a_get_accumulate_that_open_mpi_would_spoil_is_refused(build):
-    with Ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "get_accumulate"], 2) as ranks:
-        ranks.place([0, 0])
-        with pytest.raises(JobFailed, match="status 70"):
-            ranks.finish()
-        ranks.expects_trouble = True
-        ranks.wait_until(lambda: "needs a target without gaps" in "".join(ranks.output))
-
-
-@pytest.mark.parametrize(("source", "wrapper"), [("unweighted.f90", "mpif90.mpich"), ("own_sum.cpp", "mpicxx.mpich")])
+@pytest.mark.parametrize(
+    ("source", "wrapper"),
+    [("unweighted.f90", "mpif90.mpich"), ("own_sum.cpp", "mpicxx.mpich"), ("own_handlers.cpp", "mpicxx.mpich")],
+)
 def test_the_bindings_of_an_older_mpich_work(build, source, wrapper):
     assert [text.split() for text in run_ranks([build(source, compiler=wrapper)], 2)] == [["2"]] * 2
+
+
+@pytest.mark.parametrize("machines", [1, 2])
+def test_a_signal_handler_ends_open_mpi_while_its_rank_waits(build, machines):
+    program = build("rare_calls.c", compiler=OPEN_MPI_4)
+    assert run_ranks([program, "finalize_in_handler"], 2, machines=machines) == [""] * 2
 
 
 def test_a_rank_serves_reads_only_from_within_an_open_region(build):

@@ -5,13 +5,45 @@ import sys
 
 import pytest
 
-from tests.fabric.conftest import PROGRAMS
 from tests.fabric.harness import Ranks
 from tests.launcher.rig import OFTEN, program_spec, run, touching
 
-OWN_HANDLER = """#include <mpi.h>
-void ignore(MPI::Comm&, int*, ...) {}
-int main() { MPI::Init(); MPI::Comm::Create_errhandler(ignore).Free(); MPI::Finalize(); }
+AMID_A_POLL = """#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <mpi.h>
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static int is_armed;
+int clock_gettime(int clock, struct timespec* time) {
+    Dl_info caller;
+    if (is_armed && dladdr(__builtin_return_address(0), &caller) && strstr(caller.dli_fname, "libfabric"))
+        if (gettid() == getpid()) is_armed = 0, raise(SIGALRM);
+    return syscall(SYS_clock_gettime, clock, time);
+}
+static void end(int number) { _exit(MPI_Finalize()); }
+int main() {
+    MPI_Init(0, 0), signal(SIGALRM, end), is_armed = 1;
+    MPI_Recv(0, 0, MPI_INT, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+"""
+LOGIC_ON_INTEGERS = """#include <mpi.h>
+int main() {
+    int one = 1;
+    MPI_Init(0, 0), MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_INTEGER, MPI_LAND, MPI_COMM_WORLD), MPI_Finalize();
+}
+"""
+PADDED_PAIRS = """#include <mpi.h>
+static struct { double value; int place; } exposed[4000], given[2000], got[2000];
+int main() {
+    MPI_Win window;
+    MPI_Datatype pair = MPI_DOUBLE_INT, strided;
+    MPI_Init(0, 0), MPI_Type_vector(2000, 1, 2, pair, &strided), MPI_Type_commit(&strided);
+    MPI_Win_create(exposed, sizeof exposed, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window), MPI_Win_fence(0, window);
+    MPI_Get_accumulate(given, 2000, pair, got, 2000, pair, 0, 0, 1, strided, MPI_MAXLOC, window);
+    MPI_Win_fence(0, window), MPI_Win_free(&window), MPI_Finalize();
+}
 """
 SAME_START = """import os, sys, time
 started = lambda: open("/proc/self/stat").read().rpartition(")")[2].split()[19]
@@ -22,9 +54,10 @@ while not os.path.exists(sys.argv[1]):
 """
 
 
-def succeeds(folder, compiler, source, *arguments):
+def succeeds(folder, compiler, text):
+    (source := folder / "program.c").write_text(text)
     subprocess.run([compiler, "-w", source, "-o", folder / "program"], check=True)
-    with Ranks([folder / "program", *arguments], 2) as ranks:
+    with Ranks([folder / "program"], 2) as ranks:
         ranks.expects_trouble = True
         ranks.place([0, 0])
         ranks.wait_until(lambda: ranks.is_over or any(ranks.statuses.values()))
@@ -32,19 +65,18 @@ def succeeds(folder, compiler, source, *arguments):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handler's thread holds the message library's lock")
-def test_a_signal_handler_ends_mpi_while_its_rank_waits(tmp_path):
-    succeeds(tmp_path, "mpicc.openmpi", PROGRAMS / "rare_calls.c", "finalize_in_handler")
+def test_a_signal_handler_ends_mpi_amid_a_poll(tmp_path):
+    succeeds(tmp_path, "mpicc.openmpi", AMID_A_POLL)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Open MPI's pt2pt would overrun its heap")
-def test_a_long_get_accumulate_has_a_target_with_gaps_under_open_mpi(tmp_path):
-    succeeds(tmp_path, "mpicc.openmpi", PROGRAMS / "rare_calls.c", "get_accumulate")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a call is split only between contiguous cells")
+def test_a_long_get_accumulate_of_padded_pairs_has_a_target_with_gaps_under_open_mpi(tmp_path):
+    succeeds(tmp_path, "mpicc.openmpi", PADDED_PAIRS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MPICH 5 lacks MPII_Errhandler_set_cxx")
-def test_a_program_of_an_older_mpich_makes_an_error_handler_in_cxx(tmp_path):
-    (source := tmp_path / "handler.cpp").write_text(OWN_HANDLER)
-    succeeds(tmp_path, "mpicxx.mpich", source)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="MPICH 5 keeps to the standard here")
+def test_a_program_of_an_older_mpich_makes_a_logical_reduction_of_fortrans_integers(tmp_path):
+    succeeds(tmp_path, "mpicc.mpich", LOGIC_ON_INTEGERS)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored process has a new start time in /proc")

@@ -1,5 +1,7 @@
 /* rare_calls NAME: does one rare thing and prints "done". */
+#define _GNU_SOURCE
 #include <assert.h>
+#include <errno.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
@@ -48,11 +50,14 @@ static void fork_in_handler(void) {
     ualarm(0, 0);
 }
 
-static void end_now(int number) { _exit(MPI_Finalize()); }
+static void end_if_asleep(int number, siginfo_t* about, void* context) {
+    if (gettid() == getpid() && ((ucontext_t*)context)->uc_mcontext.gregs[REG_RAX] == -EINTR) _exit(MPI_Finalize());
+    ualarm(50000, 0);
+}
 
 static void finalize_in_handler(void) {
-    signal(SIGALRM, end_now);
-    alarm(1);
+    sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = end_if_asleep, .sa_flags = SA_SIGINFO}, NULL);
+    ualarm(200000, 0);
     MPI_Recv(NULL, 0, MPI_INT, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
 }
 
@@ -61,10 +66,31 @@ static void get_accumulate(void) {
     MPI_Datatype strided;
     MPI_Type_vector(CELLS, 1, 2, MPI_LONG, &strided);
     MPI_Type_commit(&strided);
-    MPI_Win_allocate(sizeof cells, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &(void*){0}, &window);
+    static long exposed[2 * CELLS];
+    for (int i = 0; i < 2 * CELLS; i++) cells[i] = exposed[i] = i;
+    MPI_Win_create(exposed, sizeof exposed, sizeof(long), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
     MPI_Win_fence(0, window);
-    MPI_Get_accumulate(cells, CELLS, MPI_LONG, results, CELLS, MPI_LONG, !rank, 0, 1, strided, MPI_SUM, window);
+    MPI_Get_accumulate(cells, CELLS, MPI_LONG, results, CELLS, MPI_LONG, !rank, 1, 1, strided, MPI_SUM, window);
+    MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+    for (int i = 0; i < CELLS; i++) assert(results[i] == 2 * i + 1);
+    MPI_Request request;
+    MPI_Win_lock_all(0, window);
+    MPI_Rget_accumulate(cells, CELLS, MPI_LONG, results, CELLS, MPI_LONG, !rank, 1, 1, strided, MPI_SUM, window, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    for (int i = 0; i < CELLS; i++) assert(results[i] == 3 * i + 1);
+    MPI_Win_unlock_all(window);
+    MPI_Win_free(&window);
+    for (int i = 0; i < CELLS; i++) assert(exposed[2 * i] == 2 * i && exposed[2 * i + 1] == 4 * i + 1);
+}
+
+static void fetch_in_order(void) {
+    MPI_Win window;
+    long one = 1;
+    MPI_Win_create(cells, sizeof cells, sizeof(long), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
     MPI_Win_fence(0, window);
+    for (int i = 0; i < 20000; i++) MPI_Fetch_and_op(&one, results + i, MPI_LONG, !rank, 0, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    for (int i = 0; i < 20000; i++) assert(results[i] == i);
     MPI_Win_free(&window);
 }
 
@@ -147,7 +173,7 @@ int main(int count, char** arguments) {
         MPI_Init(NULL, NULL);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
-               DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler));
+               DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order));
         MPI_Finalize();
     }
     puts("done");

@@ -22,13 +22,6 @@ static int rank, ranks, left, right;
 static MPI_Win window;
 #define WORLD MPI_COMM_WORLD
 
-/* Under its own `mpiexec` too, Open MPI misplaces the cells of a Get_accumulate with gaps. Ebbtide refuses a long one. */
-#ifdef OPEN_MPI
-#define IS_OPEN_MPI 1
-#else
-#define IS_OPEN_MPI 0
-#endif
-
 static int place(enum shape shape, int cell, int length) {
     if (shape == HALVES_SWAPPED) return cell < length / 2 ? length + cell : cell - length / 2;
     return shape == WHOLE ? cell : shape == SECOND_ROW ? length + cell : 2 * cell;
@@ -100,7 +93,6 @@ static void one_sided(enum way way, int count, MPI_Datatype sent, MPI_Datatype t
 static void check(enum way way, enum shape from, enum shape to, int length, int count) {
     static long serial;
 #define CELL(owner, i, at) (((serial * ranks + owner) * MOST_IN_FLIGHT + i) * ROOM + at)
-    if (IS_OPEN_MPI && way == GET_ACCUMULATE && from != WHOLE && length > lengths[0]) return;
     serial++;
     for (int i = 0; i < count; i++)
         for (int at = 0; at < 2 * length; at++) out[i][at] = CELL(rank, i, at), in[i][at] = 0;

@@ -83,13 +83,15 @@ bool is_too_late_to_cancel(const struct binding* mpi, const int* request);
 void see_freed_request_through(const struct binding* mpi);
 void serve_older_bindings(void);
 void note_operation(void* function, int commutes, int* handle);
+enum { OF_A_COMMUNICATOR, OF_A_FILE, OF_A_WINDOW }; /* as MPICH's C++ library numbers the kinds of error handler */
+void note_handler(void* function, int kind, int* handle);
 extern int64_t added_fragment_bytes; /* a plain receive of Open MPI has this much more room than it says */
 void before_attribute(const struct binding* mpi, int communicator);
 bool has_buffered_sends(void);
 void replace_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
 int start_in_order(const struct binding* mpi, int count, void** requests);
 void forget_buffered_send(const struct binding* mpi, void** request);
-void check_get_accumulate(const struct binding* mpi, int rank, int count, void* type, void* operation, void* window);
+bool get_accumulate_in_parts(const struct binding* mpi, const intptr_t arguments[12], bool must_complete);
 bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */
 
 /* reads.c */
@@ -136,6 +138,7 @@ void stream_arrived(int from, const char* bytes, int64_t size);
 
 /* waiting.c */
 enum sleep { AWAKE, ON_FUTEX, ON_SOCKETS };
+extern PER_THREAD volatile bool is_napping; /* it has the lock, and has left everything in order */
 void poll_or_rest(void);
 bool poll_or_rest_without_mpi(void); /* returns whether MPI should poll next */
 void note_mpi_at_work(void);

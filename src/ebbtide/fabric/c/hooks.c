@@ -92,9 +92,12 @@ LOCK(Win_lock, c, (a = OPEN_MPI_SHARED, c ^= OPEN_MPI_NOCHECK)) LOCK(Win_lock_al
 #define FLUSH_ALL ((int (*)(word))bind_call("PMPI_Win_flush_local_all", NULL, mpi->call)->call)
 BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b), leave_call())
 
-#define CHECKED(name) BOTH_HOOKS(name, check_get_accumulate(mpi, g, i, (void*)j, (void*)k, (void*)l), )
-CHECKED(Get_accumulate) CHECKED(Rget_accumulate)
+#define IN_PARTS(name, has_request) BOTH_HOOKS(name, \
+    if (get_accumulate_in_parts(mpi, (word[]){a, b, c, d, e, f, g, h, i, j, k, l}, has_request)) b = e = i = 0, )
+IN_PARTS(Get_accumulate, false) IN_PARTS(Rget_accumulate, true)
 
+#define HANDLER(owner, kind) BOTH_HOOKS(owner##_create_errhandler, note_handler((void*)a, kind, (int*)b), )
+HANDLER(Comm, OF_A_COMMUNICATOR) HANDLER(File, OF_A_FILE) HANDLER(Win, OF_A_WINDOW)
 BOTH_HOOKS(Op_create, note_operation((void*)a, b, (int*)c), )
 BOTH_HOOKS(Bsend_init, , if (!result) replace_buffered_send(mpi, (word[]){a, b, c, d, e, f}, (void*)g))
 BOTH_HOOKS(Start, if (has_buffered_sends() && a) return start_in_order(mpi, 1, (void*)a), )

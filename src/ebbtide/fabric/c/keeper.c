@@ -274,7 +274,12 @@ static void exchange_farewell(void (*post)(struct transfer), int peer, int (*ser
 
 /* This barrier is a binomial tree. */
 void await_all_ranks(int (*serve)(void), bool is_the_last) {
-    lock();
+    /* A signal handler may end MPI amid a wait, to which it never returns. MPI cannot poll then, as it is in a poll. */
+    static PER_THREAD bool has_left_a_poll;
+    if (is_napping) has_left_a_poll = true;
+    else lock();
+    is_napping = false;
+    if (has_left_a_poll) serve = serve_without_mpi;
     collective_depth++;
     int rank = settings.rank, parent = rank & (rank - 1);
     int span = smaller(rank ? rank - parent : settings.ranks, settings.ranks - rank);

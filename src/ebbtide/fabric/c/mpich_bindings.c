@@ -38,3 +38,32 @@ EXPORT void MPII_Op_set_cxx(int handle, void* call) {
     CALL(PMPI_Op_free, newest.handle);
     CALL(MPIX_Op_create_x, apply, free, newest.commutes, operation, newest.handle);
 }
+
+static PER_THREAD struct handler {
+    void* function;
+    int kind, *handle;
+    void (*call)(int kind, int* object, int* error, void* function);
+} newest_handler;
+
+void note_handler(void* function, int kind, int* handle) { newest_handler = (struct handler){function, kind, handle}; }
+
+/* A file's handle is a pointer, and the others are integers. */
+static void handle_error(intptr_t object, int error, struct handler* handler) {
+    handler->call(handler->kind, (int*)&object, &error, handler->function);
+}
+
+/* Likewise for an error handler. */
+EXPORT void MPII_Errhandler_set_cxx(int handle, void* call) {
+    if (mpi_defines(__func__, __builtin_return_address(0))) return (void)CALL(MPII_Errhandler_set_cxx, handle, call);
+    struct handler* handler = allocate(sizeof *handler);
+    *handler = newest_handler;
+    handler->call = call;
+    CALL(PMPI_Errhandler_free, handler->handle);
+    if (handler->kind == OF_A_COMMUNICATOR) CALL(MPIX_Comm_create_errhandler_x, handle_error, free, handler, handler->handle);
+    else if (handler->kind == OF_A_FILE) CALL(MPIX_File_create_errhandler_x, handle_error, free, handler, handler->handle);
+    else CALL(MPIX_Win_create_errhandler_x, handle_error, free, handler, handler->handle);
+}
+
+#define RENAMED(prefix, what) \
+    EXPORT int prefix##X_Delete_error_##what(int error) { return CALL(prefix##_Remove_error_##what, error); }
+RENAMED(MPI, class) RENAMED(MPI, code) RENAMED(MPI, string) RENAMED(PMPI, class) RENAMED(PMPI, code) RENAMED(PMPI, string)

@@ -32,6 +32,7 @@ static int mpi_polls_due;
 typedef void idle_callback(bool is_direct, int peer, uint64_t tag);
 static idle_callback* _Atomic on_idle;
 static PER_THREAD bool skips_yield, announces_idle;
+PER_THREAD volatile bool is_napping;
 static _Atomic bool has_returned; /* since the last poll */
 
 void end_wait(void) { wait.polls = 0; }
@@ -72,8 +73,10 @@ static bool nap(int64_t nanoseconds) {
     if (!has_moved && !has_news() && !is_lock_wanted()) {
         box->counters.awaited = awaited_receive().peer;
         box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
+        is_napping = true;
         if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time, NULL, UNSTOPPED);
         else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
+        is_napping = false;
         box->counters.idle_ns = 0; /* MPI may end the wait for a reason of its own, and we would not hear of that */
     }
     box->asleep = AWAKE;
