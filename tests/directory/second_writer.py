@@ -6,6 +6,7 @@ With no second writer and no lost journal, a job that only appends or only overw
 python -m tests.directory.second_writer FIRST_SEED END_SEED
 """
 
+import os
 import random
 import sys
 import tempfile
@@ -13,7 +14,7 @@ from collections import Counter
 from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.evidence import PAGE_BYTES
+from ebbtide.directory.pages import PAGE_BYTES
 from ebbtide.snapshot.file_events import Write
 from tests.directory.rig import Job
 
@@ -38,7 +39,7 @@ def run(top, seed):
     habit, ranks = rng.choice(["appends", "overwrites", "does anything"]), rng.choice([[0], [0, 1, 2]])
     when = rng.choice(["never", "never", "between calls", "within a call", "after the kill"])
     if when == "within a call" and (habit == "does anything" or (habit == "overwrites" and ranks[1:])):
-        when = "between calls"  # see journal/writes-elsewhere.md for what a worker cannot tell
+        when = "between calls"  # `overlap` draws those
 
     def intrude():
         with path.open("r+b") as file:
@@ -76,9 +77,57 @@ def run(top, seed):
     return "stale" if any(stale) else "undone"
 
 
+def overlap(top, seed):
+    """Ranks' calls overlap each other, and one may overlap the second writer's. Their values recur."""
+    job, rng, path = Job(top), random.Random(seed), top / "table"
+    habit, has_company = rng.choice(["appends", "fills rows", "takes turns"]), rng.random() < 0.5
+    path.write_bytes(saved := rng.randbytes(rng.choice(SIZES[:4])))
+
+    def call(rank):
+        data, size = rng.choice([b"a", b"b", b"\0c"]) * rng.choice([1, 40, 700]), path.stat().st_size
+        at = {"appends": None, "fills rows": rank * 1500}.get(habit, rng.choice([None, rng.randrange(size + 9)]))
+        start = size if at is None else at
+        is_spliced = habit == "takes turns" and at is not None and not has_company and rng.random() < 0.2
+        known = None if is_spliced else lambda: [data]
+        after = job.ranks[rank].files.before(
+            Write(str(path), str(path), start, start + len(data), at is None, data=known)
+        )
+        yield
+        with path.open("ab" if at is None else "r+b") as file:
+            os.pwrite(file.fileno(), data, start)
+        yield
+        after(len(data))
+
+    for rank in job.ranks:
+        job.move(rank)  # to a worker of its own
+    if habit == "fills rows":
+        write(job.ranks[0], path, b"-" * 5000, 0)
+    rounds = rng.randrange(1, 8)
+    intrudes_in = rng.randrange(rounds) if has_company else None
+    for number in range(rounds):
+        if rng.random() < 0.2:
+            job.ranks[0].rename(path, path := top / f"table.{number}")
+        calls = [call(rank) for rank in rng.sample(range(3), 1 if habit == "takes turns" else 3)]
+        turns = rng.sample(calls * 3, 3 * len(calls))
+        is_killed = number == rounds - 1 and habit != "takes turns"
+        for index, one in enumerate(turns[: rng.randrange(2, 10)] if is_killed else turns):
+            next(one, None)
+            if number == intrudes_in and index == 1:
+                with path.open("r+b") as file:
+                    os.pwrite(file.fileno(), FOREIGN, rng.choice([size := path.stat().st_size, rng.randrange(size)]))
+    had_foreign = FOREIGN in path.read_bytes()
+    job.restart()
+    job.close()
+    case, stale = f"seed {seed}: {habit}", job.workers[0].stale_files()
+    assert not had_foreign or any(FOREIGN in one.read_bytes() for one in top.glob("table*")), case
+    assert has_company or (not stale and (top / "table").read_bytes() == saved), case
+    return "stale" if stale else "undone"
+
+
 if __name__ == "__main__":
     outcomes = Counter()
     for number in range(int(sys.argv[1]), int(sys.argv[2])):
         with tempfile.TemporaryDirectory() as folder:
-            outcomes[run(Path(folder).resolve(), number)] += 1
+            for draw in run, overlap:
+                outcomes[draw(Path(folder, draw.__name__).resolve(), number)] += 1
     print(dict(outcomes))

@@ -15,7 +15,7 @@ from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
 from ebbtide.store.removed_files import removed_to_fetch
 from tests.directory.rig import APPEND, Job, contents
-from tests.directory.second_writer import FOREIGN, run, write
+from tests.directory.second_writer import FOREIGN, overlap, run, write
 
 LOSSES = {"nothing": "none", "the journal": "shared/job"}
 
@@ -31,6 +31,38 @@ def home(tmp_path):
 def test_a_second_writer_loses_nothing_and_a_job_that_is_alone_goes_on(tmp_path, first_seed):
     for seed in range(first_seed, first_seed + 40):
         run(tmp_path / str(seed), seed)
+
+
+def test_nor_do_calls_that_overlap_lose_a_second_writers_bytes_or_stop_a_job_that_is_alone(tmp_path):
+    for seed in range(60):
+        overlap(tmp_path / str(seed), seed)
+
+
+def test_a_write_by_somebody_else_during_a_call_survives_though_several_ranks_write_the_file(tmp_path):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 100)
+
+    (table := tmp_path / "table").write_bytes(b"." * 1000)
+    job = Job(tmp_path)
+    write(job.ranks[0], table, b"first", 0)
+    write(job.ranks[1], table, b"second", 10, meanwhile=intrude)
+    job.restart()
+    assert FOREIGN in table.read_bytes()
+
+
+def test_a_strangers_row_survives_in_a_page_whose_other_values_recur(tmp_path, home):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 100)
+
+    (table := home / "data").write_bytes(b"." * 1000)
+    calls = (job := Job(tmp_path)).ranks[0]
+    write(calls, table, b"busy", 0, meanwhile=intrude)
+    for value in b"idle", b"busy":
+        write(calls, table, value, 0)
+    job.restart()
+    assert FOREIGN in table.read_bytes()
 
 
 @pytest.mark.parametrize("lost", LOSSES)

@@ -11,25 +11,10 @@ from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.store.blobs import StoreFullError
 from ebbtide.store.origin import copy_states
 from tests.directory.rig import Job
-from tests.directory.second_writer import FOREIGN, write
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("two ranks that write one page at once cannot foresee it, so the page counts as either has seen it")
-def test_a_write_by_somebody_else_during_a_call_survives_though_several_ranks_write_the_file(tmp_path):
-    def intrude():
-        with table.open("r+b") as file:
-            os.pwrite(file.fileno(), FOREIGN, 100)
-
-    (table := tmp_path / "table").write_bytes(b"." * 1000)
-    job = Job(tmp_path)
-    write(job.ranks[0], table, b"first", 0)
-    write(job.ranks[1], table, b"second", 10, meanwhile=intrude)
-    job.restart()
-    assert FOREIGN in table.read_bytes()
 
 
 @known("only the paused host's own journal shows that a call has been admitted")

@@ -18,6 +18,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     merging.py         makes one shared tree of the ranks' own, when a job leaves private mode
     elsewhere.py       files that a job writes outside its directory
     evidence.py        what proves that such a file's bytes are the job's
+    pages.py           that proof, for one page
     records.py         the undo journal of those files
     undoing.py         applies that journal at a rollback
     putting_back.py    makes such a file anew, with its owner and access list

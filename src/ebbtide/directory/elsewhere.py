@@ -18,6 +18,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -28,25 +29,15 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.base.job_ids import plain_id
 from ebbtide.directory.attempts import FENCED, JOURNAL, taking_over
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
-from ebbtide.directory.evidence import (
-    PAGE_BYTES,
-    Call,
-    Note,
-    appending,
-    digest,
-    is_below_a_link,
-    state_of,
-    sum_after_cut,
-    sums_after_write,
-    sums_at,
-)
+from ebbtide.directory.evidence import Call, Note, appending, digest, is_below_a_link, read_between, state_of
 from ebbtide.directory.journal import fenced_if_missing, flush_file, intervals_in, publish
 from ebbtide.directory.notices import Notices
+from ebbtide.directory.pages import PAGE_BYTES, logs_of, read_page
 from ebbtide.directory.putting_back import is_same_version, make_file, put_beside, set_access, sync_with_folders
 from ebbtide.directory.records import Record
 from ebbtide.directory.undoing import Undoing, is_locked
 from ebbtide.snapshot import known_files
-from ebbtide.snapshot.file_events import Write
+from ebbtide.snapshot.file_events import END, Write
 from ebbtide.snapshot.sources import LARGEST_HASHED_INPUT_BYTES
 from ebbtide.store.removed_files import Point, RemovedFile
 from ebbtide.store.trees import PIECE_BYTES, Entry
@@ -287,7 +278,6 @@ class Elsewhere:
                 record.keep_access()
             if call.leaves:
                 record.keep_pieces(0, old_size)
-                note.is_vague |= bool(call.leaves.size)
                 note.only_appends = False
             return self._begin_call(record, note, call)
 
@@ -305,18 +295,24 @@ class Elsewhere:
                 record.mark("renamed")
                 if is_mapped:
                     record.mark("mapped")
+            records[1].log_source(records[0])
+            if old_gets and old_gets.mode:
+                records[0].log_source(records[1])
+            elif not old_gets:  # to remove a second name destroys nothing, and the first name's record has the proof
+                self._notes[new].is_vague = True
+                records[1].write_note(self._worker, self._notes[new])
         with suppress(FileNotFoundError, NotADirectoryError):
             if is_top and arrives.mode and old_gets and not old_gets.mode:
                 publish(records[1].folder / f"from.{time.time_ns()}.{os.lstat(old).st_ino}", old)
         return afters
 
     def before_write(self, rank: int, write: Write) -> After:
-        path, end = os.fsencode(write.path), write.start
+        path, foreseen, ends = os.fsencode(write.path), None, {}
         with fenced_if_missing():
             record, note, old_size = self._open_record(rank, path)
             first = min(write.start, old_size)
             record.keep_pieces(first - first % PAGE_BYTES, 0 if write.append else min(write.end, old_size))
-            call, is_foreseen = Call(overwrites=not write.append), write.mapped
+            call = Call(overwrites=not write.append)
             if write.mapped:
                 self._mapped.add(path)
                 record.mark("mapped")
@@ -325,32 +321,33 @@ class Elsewhere:
             elif write.cuts and not write.start:
                 self._made.add(path)
             note.only_appends &= write.append
-            made = seen = b""
             with suppress(OSError):  # the file cannot be read, or the call will fail over its buffer
                 if write.append and write.data:
                     call = appending(write.start, write.data)
-                elif write.data or write.cuts:
-                    with open(write.handle, "rb", buffering=0) as file:
-                        if write.data:
-                            made, end = sums_after_write(file, write.start, write.data)
-                        else:
-                            made = sum_after_cut(file, write.start)
-                        seen, is_foreseen = sums_at(file, write.start, max(end - 1, write.start)), True
-            if made:
-                record.add_sums("made", self._worker, made)
+                with open(write.handle, "rb", buffering=0) as file:
+                    if write.data or write.cuts:
+                        data = write.data() if write.data else [bytes(-write.start % PAGE_BYTES)]
+                        logs, foreseen = logs_of(write.start, data, partial(read_page, file))
+                    else:
+                        ends = {at // PAGE_BYTES: read_page(file, at // PAGE_BYTES) for at in (write.start, write.end)}
+            if foreseen:
+                record.log_write(self._worker, logs)
             finish = self._begin_call(record, note, call)
 
         def after(result: int) -> None:
             if write.append:
                 note.appended_bytes += max(result, 0)
-            elif result >= 0 and not (is_foreseen and (not write.data or result == end - write.start)):
-                note.is_vague = True
-            elif made:
-                with suppress(FileNotFoundError, PermissionError), open(write.handle, "rb", buffering=0) as file:
-                    record.add_sums("seen", self._worker, seen + sums_at(file, write.start, max(end - 1, write.start)))
+            if result >= 0 and result != foreseen and not (write.cuts or write.mapped):
+                self._adopt(record, write.start, write.start + result if result or write.end != END else END, ends)
             finish(result)
 
         return after
+
+    def _adopt(self, record: Record, start: int, end: int, old_pages: dict[int, bytes]) -> None:
+        """A call has just written bytes that could not be known before, so they count as they are found."""
+        with suppress(FileNotFoundError, PermissionError), open(record.path, "rb", buffering=0) as file:
+            logs, _ = logs_of(start, read_between(file, start, end), lambda number: old_pages.get(number, b""))
+            record.log_write(self._worker, logs)
 
     def _open_record(self, rank: int, path: bytes) -> tuple[Record, Note, int]:
         """Also returns how many of the file's bytes may still be those that the interval began with."""
@@ -380,12 +377,15 @@ class Elsewhere:
             state = state_of(record.path)
             if result >= 0 or not (call.makes or call.leaves):  # or else whatever has the name now is another's
                 note.see(state)
-            note.is_vague |= bool(call.makes and call.overwrites and state.size)
+            if call.makes and call.overwrites and state.size and result >= 0:
+                self._adopt(record, 0, state.size, {})
             if call.overwrites or call.leaves:
                 note.appended_bytes += state.size - size
                 note.rewritten_to = max(note.rewritten_to, state.size, 0 if is_first else size)
             note.was_overtaken |= bool(call.appends) and state.size != size + max(result, 0)
             with fenced_if_missing():
+                if call.appends and 0 < result != state.size - call.start:
+                    record.log_late(self._worker, call, state.size if state.size > call.start else END)
                 record.write_note(self._worker, note)
 
         size = note.state.size if note.state else 0

@@ -1,13 +1,14 @@
 """What a worker writes down about its calls on a file elsewhere, to prove later that the file's bytes are the job's.
 
 A worker notes the file's state after each call. That leaves two gaps: a rank may be killed within a call, and somebody
-else may write during one. So before each call the worker also notes what the call is about to leave: the checksums of
-the pages that it writes, or of the bytes that it appends.
+else may write during one. So before each call the worker also notes what the call is about to leave: the state of the
+name, or the checksums of the bytes that it writes. See `pages.py` for those.
 """
 
+import heapq
 import os
 import stat
-from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import suppress
 from typing import BinaryIO
 
@@ -15,12 +16,11 @@ import msgspec
 import xxhash
 from msgspec import Struct
 
+from ebbtide.directory.pages import by_page
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.view import is_direct
-from ebbtide.store.trees import Entry
+from ebbtide.store.trees import PIECE_BYTES, Entry
 
-PAGE_BYTES = 4096  # a kill cuts a write short only at a multiple of this in the file
-SUM_BYTES = 8
 _BUSY, _IDLE = b"+", b"-"
 _HEAD_BYTES, _LENGTH_BYTES = 17, 4
 
@@ -59,6 +59,7 @@ class Call(Struct, array_like=True, eq=False):
     sets_attributes: bool = False
     overwrites: bool = False
     appends: list[tuple[int, bytes]] = []  # the length and checksum of each page's share of the bytes
+    start: int = 0  # they land here, unless another append comes first
 
     def may_leave(self, state: Entry) -> bool:
         if self.leaves:
@@ -97,42 +98,14 @@ class Note(Struct, array_like=True):
         return Note(data[1:_HEAD_BYTES], calls=calls, is_vague=True, only_appends=False)
 
 
-def page_sum(offset: int, page: bytes) -> bytes:
-    """A page keeps its checksum when the file grows past it and leaves a hole. All empty pages have the same."""
-    page = page.rstrip(b"\0")
-    return xxhash.xxh3_64_digest(page, offset if page else 0)
-
-
-def page_sums(offset: int, data: bytes) -> list[bytes]:
-    return [page_sum(offset + at, data[at : at + PAGE_BYTES]) for at in range(0, len(data), PAGE_BYTES)]
-
-
-def sums_at(file: BinaryIO, *offsets: int) -> bytes:
-    """The present checksums of the pages in which these offsets lie."""
-    starts = {offset - offset % PAGE_BYTES for offset in offsets}
-    return b"".join(page_sum(start, os.pread(file.fileno(), PAGE_BYTES, start)) for start in starts)
-
-
-def sums_after_write(file: BinaryIO, start: int, data: Data) -> tuple[bytes, int]:
-    """The checksums that the written pages are about to have, and the offset at which the write ends."""
-    sums, end = bytearray(), start
-    for share in _by_page(start, data):
-        page, skipped = share, end % PAGE_BYTES
-        if len(share) < PAGE_BYTES:
-            old = os.pread(file.fileno(), PAGE_BYTES, end - skipped).ljust(PAGE_BYTES, b"\0")
-            page = old[:skipped] + share + old[skipped + len(share) :]
-        sums += page_sum(end - skipped, page)
-        end += len(share)
-    return bytes(sums), end
-
-
-def sum_after_cut(file: BinaryIO, size: int) -> bytes:
-    start = size - size % PAGE_BYTES
-    return page_sum(start, os.pread(file.fileno(), size - start, start))
+def read_between(file: BinaryIO, start: int, end: int) -> Iterator[bytes]:
+    while start < end and (part := os.pread(file.fileno(), min(end - start, PIECE_BYTES), start)):
+        start += len(part)
+        yield part
 
 
 def appending(size: int, data: Data) -> Call:
-    return Call(appends=[(len(share), xxhash.xxh3_64_digest(share)) for share in _by_page(size, data)])
+    return Call(appends=[(len(share), xxhash.xxh3_64_digest(share)) for share in by_page(size, data())], start=size)
 
 
 def accounts_for(notes: Collection[Note], file: BinaryIO, growth: int) -> bool:
@@ -146,14 +119,23 @@ def accounts_for(notes: Collection[Note], file: BinaryIO, growth: int) -> bool:
     return 0 in rests
 
 
-def is_tail_of(calls: Sequence[Call], file: BinaryIO, start: int, size: int) -> bool:
-    """Whether some of these appends, in some order, whole or cut short, have written all from `start` on."""
-    waiting = [call.appends for call in calls]
-    while start < size and waiting:
-        length, shares = max((_matching_bytes(shares, file, start), shares) for shares in waiting)
-        start += length
-        waiting.remove(shares)
-    return start == size
+def find_appends(calls: Iterable[tuple[Call, int]], file: BinaryIO, ends: set[int]) -> Iterator[tuple[int, int]]:
+    """The ranges that hold the bytes of these appends, each of which comes with a size that it has not gone beyond.
+
+    An append begins where it meant to, or where another write `ends`.
+    """
+    waiting, present = sorted(calls, key=lambda one: -one[0].start), list[tuple[Call, int]]()
+    starts = sorted(known := ends | {call.start for call, _ in waiting})
+    while starts:
+        start = heapq.heappop(starts)
+        while waiting and waiting[-1][0].start <= start:
+            present.append(waiting.pop())
+        present = [(call, size) for call, size in present if size > start]
+        for end in {start + _matching_bytes(call.appends, file, start) for call, _ in present} - {start}:
+            yield start, end
+            if end not in known:
+                known.add(end)
+                heapq.heappush(starts, end)
 
 
 def _matching_bytes(shares: list[tuple[int, bytes]], file: BinaryIO, start: int) -> int:
@@ -163,16 +145,3 @@ def _matching_bytes(shares: list[tuple[int, bytes]], file: BinaryIO, start: int)
             break
         matched += length
     return matched
-
-
-def _by_page(start: int, data: Data) -> Iterator[bytes]:
-    """Splits what is written at `start` where the file's pages end."""
-    rest, wanted = b"", PAGE_BYTES - start % PAGE_BYTES
-    for part in data():
-        rest, at = rest + part, 0
-        while len(rest) - at >= wanted:
-            yield rest[at : at + wanted]
-            at, wanted = at + wanted, PAGE_BYTES
-        rest = rest[at:]
-    if rest:
-        yield rest

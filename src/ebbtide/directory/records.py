@@ -4,9 +4,10 @@
     access          the owner and extended attributes, if the name has gone or they may have changed
     piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed or the file is mapped
     by.<worker>     that worker's `Note`; see `evidence.py`
-    made.<worker>   the checksums of pages, as its calls were about to leave them
-    seen.<worker>   and as it found them at the two ends of each write, before and after
-    renamed         the file has come from another name, or gone to one
+    made.<worker>   the checksums of the whole pages that its calls were about to write; see `pages.py`
+    shares.<worker> and of the parts of pages
+    late.<worker>   a line for each of its appends that another may have overtaken
+    renamed         the file has gone to another name, or come from those whose records are listed here
     from.<t>.<i>    a name from which the inode <i> has come, at the time <t>
     mapped          a rank could store into it with no call
     foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
@@ -32,19 +33,17 @@ import xxhash
 from msgspec import Struct
 
 from ebbtide.directory.evidence import (
-    PAGE_BYTES,
-    SUM_BYTES,
     Call,
     Note,
     accounts_for,
     digest,
+    find_appends,
     is_below_a_link,
-    is_tail_of,
-    page_sum,
-    page_sums,
+    read_between,
     state_of,
 )
 from ebbtide.directory.journal import decode_entry, pieces_between, publish, read_piece
+from ebbtide.directory.pages import PAGE_BYTES, Logs, Writes, logs_of
 from ebbtide.directory.putting_back import access_of, make_file, put_beside, set_access, sync_with_folders, writable
 from ebbtide.snapshot.file_events import END
 from ebbtide.store.removed_files import Access
@@ -88,9 +87,20 @@ class Record:
         with open(os.open(f"{self.folder}/by.{worker}", os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
             file.write(note.encode())
 
-    def add_sums(self, kind: Literal["made", "seen"], worker: str, sums: bytes) -> None:
-        with open(f"{self.folder}/{kind}.{worker}", "ab") as file:
-            file.write(sums)
+    def log_write(self, worker: str, logs: Logs) -> None:
+        for kind, log in zip(Logs._fields, logs, strict=True):
+            self._append(f"{kind}.{worker}", log)
+
+    def log_late(self, worker: str, call: Call, size: int) -> None:
+        self._append(f"late.{worker}", msgspec.json.encode((call, size)) + b"\n")
+
+    def log_source(self, source: "Record") -> None:
+        self._append("renamed", f"{source.folder.name}\n".encode())
+
+    def _append(self, name: str, data: bytes) -> None:
+        if data:
+            with open(f"{self.folder}/{name}", "ab") as file:
+                file.write(data)
 
     def keep_pieces(self, start: int, end: int) -> None:
         for number in pieces_between(start, end):
@@ -172,50 +182,52 @@ class Record:
         notes = by_worker.values()
         calls = [call for note in notes for call in note.calls]
         if self.has("mapped"):
-            return self._has_known_pages(file, was, state.size, is_alone=True)
+            return self._has_known_pages(file, was, state.size, calls)
         is_alone = len(by_worker.keys() - {_UNDO}) == 1 and not any(note.has_overlapped for note in notes)
         if is_alone and any(note.was_overtaken for note in notes):
             return False
-        if any(note.is_vague for note in notes):
-            if is_noted or any(call.overwrites for call in calls):
-                return is_noted
-        else:
-            end = min((note.appended_from for note in notes), default=END)
-            if not self._has_known_pages(file, was, min(state.size, end - end % PAGE_BYTES), is_alone and end == END):
-                return False
-            if end == END:
-                return True
-            rewriters = [note for note in notes if not note.only_appends]
-            has_only_a_heading = len(rewriters) == 1 and rewriters[0].rewritten_to <= end
-            if not rewriters or (has_only_a_heading and not any(call.overwrites or call.leaves for call in calls)):
-                is_half_undone = _UNDO in by_worker and state.size == was.size
-                if not (is_half_undone or accounts_for(notes, file, state.size - was.size)):
-                    return False
-            elif not is_noted and self._has_known_pages(file, was, state.size, is_alone=False):
-                return True  # the job has written the file anew since it appended
-        sizes = {was.size, *(note.state.size for note in notes if note.state)}
-        return is_noted or not state.size or any(is_tail_of(calls, file, size, state.size) for size in sizes)
-
-    def _has_known_pages(self, file: BinaryIO, was: Entry, end: int, is_alone: bool) -> bool:
-        """Whether each page before `end` that an undo would replace is an old one, or one that the job has written.
-
-        Ranks that write into one page at once cannot foresee it, so then a page counts as they have seen it.
-        """
-        known, seen, pieces = {page_sum(0, b""), *self._sums("made")}, self._sums("seen"), self._pieces()
-        for number, piece in pieces.items():
-            known.update(page_sums(number * PIECE_BYTES, piece.read_bytes()))
-        if is_alone and not seen <= known:
+        if is_noted and any(note.is_vague for note in notes):
+            return True
+        # A stranger's line may be just like the job's, so the appends must also add up.
+        end = END if self.has("renamed") else min((note.appended_from for note in notes), default=END)
+        rewriters = [note for note in notes if not note.only_appends]
+        has_only_a_heading = len(rewriters) == 1 and rewriters[0].rewritten_to <= end
+        is_log = not rewriters or (has_only_a_heading and not any(call.overwrites or call.leaves for call in calls))
+        is_half_undone = _UNDO in by_worker and state.size == was.size
+        if end != END and is_log and not (is_half_undone or accounts_for(notes, file, state.size - was.size)):
             return False
-        known |= seen
-        for start in (number * PIECE_BYTES for number in {*pieces, *pieces_between(was.size, end)}):
-            data = os.pread(file.fileno(), min(max(end - start, 0), PIECE_BYTES), start)
-            if not known.issuperset(page_sums(start, data)):
-                return False
+        return self._has_known_pages(file, was, state.size, calls)
+
+    def _has_known_pages(self, file: BinaryIO, was: Entry, size: int, calls: list[Call]) -> bool:
+        """Whether each byte that an undo would replace is an old one, or one that the job has written."""
+        folders, writes, late = self._with_sources(), Writes(), [(call, END) for call in calls if call.appends]
+        for folder in folders:
+            for worker in (note.suffix[1:] for note in folder.glob("by.*")):
+                writes.add(Logs(*(_contents(folder / f"{kind}.{worker}") for kind in Logs._fields)))
+                lines = _contents(folder / f"late.{worker}").split(b"\n")[:-1]
+                late += [msgspec.json.decode(line, type=tuple[Call, int]) for line in lines]
+        ends = writes.ends(min((call.start for call, _ in late), default=size), size)
+        for start, end in find_appends(late, file, ends):
+            writes.add(logs_of(start, read_between(file, start, end))[0])
+        for number in {*(kept := self._pieces()), *pieces_between(was.size, size)}:
+            data = os.pread(file.fileno(), PIECE_BYTES, start := number * PIECE_BYTES)
+            olds = [] if number in kept else [data[: max(was.size - start, 0)]]
+            for folder in folders:
+                with suppress(FileNotFoundError):
+                    piece = (folder / f"piece.{number}").read_bytes()
+                    olds.append(piece[: decode_entry((folder / "was").read_bytes()).size - start])
+            for page in (slice(at, at + PAGE_BYTES) for at in range(0, len(data), PAGE_BYTES)):
+                if not writes.explain(start + page.start, data[page], [old[page] for old in olds]):
+                    return False
         return True
 
-    def _sums(self, kind: str) -> set[bytes]:
-        logs = (log.read_bytes() for log in self.folder.glob(f"{kind}.*"))
-        return {log[at : at + SUM_BYTES] for log in logs for at in range(0, len(log), SUM_BYTES)}
+    def _with_sources(self) -> set[Path]:
+        """This record's folder, and those of all the names from which its file may have come."""
+        found, new = set[Path](), {self.folder}
+        while new:
+            found |= new
+            new = {one.with_name(name) for one in new for name in _contents(one / "renamed").decode().split()} - found
+        return found
 
     def _pieces(self) -> dict[int, Path]:
         return dict(sorted((int(piece.suffix[1:]), piece) for piece in self.folder.glob("piece.*")))
@@ -295,6 +307,12 @@ class Record:
             return None
         access = self._access() or access_of(self.path)
         return put_beside(job, was, access, map(Path.read_bytes, self._pieces().values()))
+
+
+def _contents(log: Path) -> bytes:
+    with suppress(FileNotFoundError):
+        return log.read_bytes()
+    return b""
 
 
 def _identity(state: Entry) -> tuple[int, bytes, int]:

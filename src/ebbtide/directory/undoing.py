@@ -36,6 +36,8 @@ class Undoing:
         renamed = {record.path: record for record in records if record.has("renamed")}
         # A renamed file leaves its new name only once it is back under its old one, so renames are undone together.
         if not (is_blocked := not all(map(self._may_undo, renamed.values()))):
+            for record in renamed.values():  # the proof of one rests on others, which go as they are undone
+                record.before_undoing(is_vague=True)
             _rename_back(renamed)
         returning = {path for path in renamed if not os.path.lexists(path)}
         for record in _in_order_of_undoing(records):
