@@ -13,7 +13,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
-from ebbtide.store.removed_files import removed_to_fetch
+from ebbtide.store.removed_files import release_removed, removed_since, removed_to_fetch
 from tests.directory.rig import APPEND, Job, contents
 from tests.directory.second_writer import FOREIGN, overlap, run, write
 
@@ -344,3 +344,45 @@ def test_a_stale_file_that_one_worker_has_written_anew_is_fresh_for_all_after_a_
     job.save()
     job.restart()
     assert job.ranks[1].read(home / "data") == b"anew"
+
+
+def test_and_on_another_worker_at_once(tmp_path, home):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.ranks[0].append(home / "data", b" twice")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    job.ranks[0].append(home / "data", b" twice")
+    with pytest.raises(CannotKeepFiles, match="data"):
+        job.ranks[1].read(home / "data")
+    job.ranks[0].write(home / "data", b"anew")
+    assert job.ranks[1].read(home / "data") == b"anew" and not job.owners[1].stale_files()
+
+
+def test_a_removed_file_survives_a_full_store_and_the_loss_of_its_machine(tmp_path, home, monkeypatch):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    job, before = Job(tmp_path, "private", has_shared=False), contents(home)
+    monkeypatch.setattr("ebbtide.directory.notices.keep_removed", refuse)
+    job.ranks[0].remove(home / "data")
+    job.ranks[0].rmdir(home)
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    ((_, removed),) = removed_since(job.store.blobs, "job", (0, 0))
+    release_removed(job.store.blobs, "job")
+    assert contents(home) == before and not os.path.exists(removed.entry.target)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_job_that_starts_from_a_stopped_one_gets_back_what_that_has_removed_since_its_save(
+    tmp_path, home, is_running
+):
+    job, before = Job(tmp_path, "private"), contents(home)
+    job.save()
+    job.ranks[0].remove(home / "data")
+    ref = copy_states(job.store.blobs, job.ref, "new", "upload", False, ran_on="job", is_running=is_running)
+    origin = job.store.manifest(copy_states(job.store.blobs, ref, "third", "upload", False))
+    remove_tree(tmp_path / "shared/job")  # the first job is deleted
+    job.store.erase()
+    job.restart(trees=origin.trees)
+    assert contents(home) == ({} if is_running else before) and not job.workers[1].stale_files()

@@ -140,3 +140,13 @@ def test_a_save_that_finds_the_jobs_disk_full_leaves_no_files_in_the_store(tmp_p
     with pytest.raises(BlobsError, match="is full"):
         job.save()
     assert sum(job.store.blobs.sizes("jobs/").values()) < 1 << 20
+
+
+def test_a_cleaner_is_noticed_though_the_job_removes_and_remakes_the_name_between_two_saves(tmp_path):
+    job = Job(tmp_path)
+    job.ranks[0].write("log", b"")
+    job.ranks[0].remove("log")
+    job.ranks[0].append("log", b"first")
+    Path(job.ranks[0].cwd, "log").unlink()
+    with pytest.raises(DirectoryError, match="log"):
+        job.ranks[0].append("log", b"second")

@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.store.blobs import StoreFullError
-from ebbtide.store.origin import copy_states
 from tests.directory.rig import Job
 
 
@@ -30,29 +29,6 @@ def test_a_call_that_a_paused_host_has_admitted_does_not_spoil_the_result_with_n
         job.ranks[0].write(result, b"final")
         zombie.late.pop()()
         assert result.read_bytes() == b"final"
-
-
-@known("workers tell each other of a file that was written anew only at a move or a restore")
-def test_a_stale_file_that_one_worker_has_written_anew_can_be_read_on_another_at_once(tmp_path):
-    job = Job(tmp_path, "private", has_shared=False)
-    job.ranks[0].append(tmp_path / "log", b"twice")
-    remove_tree(tmp_path / "code.elsewhere")
-    job.restart()
-    job.ranks[0].write(tmp_path / "log", b"anew")
-    assert not job.owners[1].stale_files()
-
-
-@known("the journal has only the first and last state of a name in each interval")
-def test_a_cleaner_is_noticed_though_the_job_removes_and_remakes_the_name_between_two_saves(tmp_path):
-    job = Job(tmp_path)
-    job.ranks[0].write("log", b"")
-    job.ranks[0].remove("log")
-    job.ranks[0].append("log", b"first")
-    Path(job.ranks[0].cwd, "log").unlink()
-    with suppress(DirectoryError):
-        job.ranks[0].append("log", b"second")
-        job.save()
-        assert job.fetch() == {"log": b"firstsecond"}
 
 
 @known("a rank that was told that there is no such folder may not expect its mkdir to fail")
@@ -84,30 +60,18 @@ def test_a_program_may_list_a_folder_before_another_rank_makes_a_name_there(tmp_
     assert job.clash() is None
 
 
-@known("only the machine's own journal has a removed file that does not fit in the store")
-def test_a_removed_file_survives_a_full_store_and_the_loss_of_its_machine(tmp_path, monkeypatch):
+@known("only the machine's own journal has a removed file for which neither the store nor its own disk has room")
+def test_a_removed_file_survives_a_full_store_a_full_disk_and_the_loss_of_its_machine(tmp_path, monkeypatch):
     def refuse(*_):
         raise StoreFullError("it is full")
 
     (survey := tmp_path / "survey").write_text("the only copy")
     job = Job(tmp_path, "private", has_shared=False)
     monkeypatch.setattr("ebbtide.directory.notices.keep_removed", refuse)
+    monkeypatch.setattr("ebbtide.directory.notices.folder_for_spare", lambda _: None)
     job.ranks[0].remove(survey)
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
-    assert survey.exists()
-
-
-@known("the new job's copy leaves out the files that the other has removed since its save")
-def test_a_job_that_starts_from_another_gets_back_what_that_one_has_removed_since_its_save(tmp_path):
-    (survey := tmp_path / "survey").write_text("the only copy")
-    job = Job(tmp_path, "private")
-    job.save()
-    job.ranks[0].remove(survey)
-    origin = job.store.manifest(copy_states(job.store.blobs, job.ref, "new", "upload", False, ran_on="job"))
-    remove_tree(tmp_path / "shared/job")  # the other job is deleted
-    job.store.erase()
-    job.restart(trees=origin.trees)
     assert survey.exists()
 
 

@@ -17,6 +17,7 @@ from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
+from ebbtide.store.removed_files import release_removed
 
 
 def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool] = lambda: True) -> requests.Outcome:
@@ -64,6 +65,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             keys = {*store.obsolete(keep_from), *filter(is_archived_job, sizes)}
             if imageless:
                 keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job)}
+                keys.update(() if imageless[0].has_failed else release_removed(blobs, job))
             return requests.Unneeded(sorted(keys), sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))
         case requests.DeleteKeys(keys):
             blobs.delete(keys)

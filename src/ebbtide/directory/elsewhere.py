@@ -33,14 +33,21 @@ from ebbtide.directory.evidence import Call, Note, appending, digest, is_below_a
 from ebbtide.directory.journal import fenced_if_missing, flush_file, intervals_in, publish
 from ebbtide.directory.notices import Notices
 from ebbtide.directory.pages import PAGE_BYTES, logs_of, read_page
-from ebbtide.directory.putting_back import is_same_version, make_file, put_beside, set_access, sync_with_folders
+from ebbtide.directory.putting_back import (
+    contents_of,
+    is_same_version,
+    make_file,
+    put_beside,
+    set_access,
+    sync_with_folders,
+)
 from ebbtide.directory.records import Record
 from ebbtide.directory.undoing import Undoing, is_locked
 from ebbtide.snapshot import known_files
 from ebbtide.snapshot.file_events import END, Write
 from ebbtide.snapshot.sources import LARGEST_HASHED_INPUT_BYTES
 from ebbtide.store.removed_files import Point, RemovedFile
-from ebbtide.store.trees import PIECE_BYTES, Entry
+from ebbtide.store.trees import Entry
 
 _PATIENCE_LEASES = 5  # for a worker of an older attempt to end, if its rank was in the middle of a call
 _STALE, _RENEWED = -1, -2  # in place of a size, in a checkpoint
@@ -67,6 +74,7 @@ class Elsewhere:
         self._began_from, self._notices, self._is_shared = began_from, notices, is_shared
         self.journal, self._worker = parent / str(notices.attempt) / JOURNAL, secrets.token_hex(8)
         self.stale: dict[bytes, bool] = {}  # with whether the job may still append to the file, or write it anew
+        self.stale_as: dict[bytes, bytes] = {}  # a key that is the same on workers that have found the same stale file
         self._ceded: set[bytes] = set()  # folders that the job has yet to make again, but that hold others' files
         self._renewed: set[bytes] = set()  # they were stale, and have been written anew
         self._beside: dict[bytes, bytes] = {}  # where the old version of a stale file has been put
@@ -136,19 +144,21 @@ class Elsewhere:
     def _mark_stale(self, wanted: Entry, is_plain: bool = True) -> None:
         """A write does what the job means only if the name is, and should be, that of a plain file or of nothing."""
         is_plain &= all(not one.mode or stat.S_ISREG(one.mode) for one in (wanted, state_of(wanted.path)))
+        self.stale_as[wanted.path] = b"\0stale" + digest(state_of(wanted.path))
         self.stale[wanted.path] = self.stale.get(wanted.path, True) and is_plain and not _has_several_names(wanted.path)
         self._renewed.discard(wanted.path)
 
     def begin(self, saved: list[Entry]) -> None:
         """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on."""
         renewed = {state.path for state in saved if state.size == _RENEWED}
-        states = [state for state in saved if state.size >= 0 or state.path not in renewed]
+        states = [state for state in saved if not state.access and (state.size >= 0 or state.path not in renewed)]
         known, noticed = {state.path: digest(state) for state in states}, self._notices.since(self._began_from)
         # The notice of a map has the file's checksum too.
         states += [state for state in noticed if known.get(state.path) in (None, state.checksums and digest(state))]
         places = {(state.inode, state.size): state for state in states}  # a file may be renamed before it is removed
         folders = {state.path for state in states if stat.S_ISDIR(state.mode)}
         kept = self._notices.removed_earlier(self._began_from) if states else []
+        kept += [(self._began_from, RemovedFile.of(entry)) for entry in saved if entry.access]
         for (attempt, interval), removed in sorted(kept, key=lambda one: one[1].entry.path):
             entry, folder = removed.entry, self.journal.parents[1] / str(attempt) / FENCED / str(interval)
             if stat.S_ISDIR(entry.mode):
@@ -173,8 +183,9 @@ class Elsewhere:
     def _return(self, removed: RemovedFile, place: Entry) -> None:
         """Gives the user a removed file from the store: in the `place` where the job expects it, or beside that."""
         entry, maker = removed.entry, self._worker.encode()
-        contents = (part for span in entry.spans for part in self._notices.reader.stream(span))
-        if is_same_version(state_of(place.path), entry):
+        stored = (part for span in entry.spans for part in self._notices.reader.stream(span))
+        contents = contents_of(entry.target) if entry.target else stored
+        if is_same_version(state_of(place.path), entry) or (entry.target and not os.path.exists(entry.target)):
             return
         try:
             os.makedirs(os.path.dirname(place.path), exist_ok=True)
@@ -258,7 +269,7 @@ class Elsewhere:
             is_users = (has_come or bool(was.mode)) if is_removed else has_come and state != was
             is_made = path in self._made and not (is_removed and record.has("foreign"))
             if (is_users and not is_made) or not (state == was or record.explains_the_file()):
-                self._notices.keep(interval, state)
+                self._notices.keep(interval, state, has_safe_journal=self._is_shared)
 
     def check_lease(self) -> None:
         """Blocks."""
@@ -490,8 +501,8 @@ def _with_checksum(state: Entry) -> Entry:
 def _checksum(path: bytes) -> bytes:
     """Of a mapped file, whose times do not show every change."""
     found = xxhash.xxh3_128()
-    with suppress(OSError), open(path, "rb") as file:
-        while piece := file.read(PIECE_BYTES):
+    with suppress(OSError):
+        for piece in contents_of(path):
             found.update(piece)
     return found.digest()
 

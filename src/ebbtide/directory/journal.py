@@ -4,7 +4,7 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
 
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     there.<digest of a path>   says that the job's last call on the name has left something there
-    gone.<digest of a path>    says that some call may have removed the name
+    calls.<digest of a path>   a bracket for the start and the end of each call on the name
     turn.<digest of a path>    which rank has used a scratch file last; see `Noter.watch_scratch`
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
@@ -168,14 +168,20 @@ class Journal:
     def turn_of(self, path: str) -> Path:
         return Path(self._records, _name_record(self.relative(path), "turn"))
 
-    def check_name(self, path: str, may_go: bool) -> None:
+    def check_name(self, path: str) -> None:
         """Raises if the job has made the name in this interval, and something else has removed it."""
-        there, gone = (Path(self._records, _name_record(self.relative(path), kind)) for kind in ("there", "gone"))
-        if there.exists() and not os.path.lexists(path) and not gone.exists():
-            raise removed_by_a_cleaner(Path(path))
-        if may_go:
+        there, log = (Path(self._records, _name_record(self.relative(path), kind)) for kind in ("there", "calls"))
+        if there.exists() and not os.path.lexists(path):  # which proves nothing during another worker's call
             with fenced_if_missing():
-                gone.touch()
+                is_quiet = 2 * (calls := log.read_bytes()).count(b"(") == len(calls)
+                is_lost = is_quiet and there.exists() and not os.path.lexists(path) and log.read_bytes() == calls
+            if is_lost:
+                raise removed_by_a_cleaner(Path(path))
+        self._log_call(path, b"(")
+
+    def _log_call(self, path: str, bracket: bytes) -> None:
+        with fenced_if_missing(), open(f"{self._records}/{_name_record(self.relative(path), 'calls')}", "ab", 0) as log:
+            log.write(bracket)
 
     def keep_time_above(self, path: str) -> None:
         """A change of the name gives its folder a new time, by which a script may choose the newest folder."""
@@ -194,6 +200,7 @@ class Journal:
             with fenced_if_missing():
                 record.touch() if is_there else record.unlink(missing_ok=True)
             is_noted = is_there
+        self._log_call(path, b")")
 
     def release(self, path: str, link: str) -> None:
         """The call has run. If the file still has a name, a copy replaces the link, which programs could count."""

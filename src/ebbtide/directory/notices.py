@@ -19,13 +19,15 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec import structs
+
 from ebbtide.directory.errors import Fenced
-from ebbtide.directory.putting_back import access_of
+from ebbtide.directory.putting_back import access_of, contents_of, folder_for_spare, make_file
 from ebbtide.store.blobs import Blobs, BlobsError, StoreFullError
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.notices import give_notice, has_notices, noticed
-from ebbtide.store.removed_files import Point, RemovedFile, drop_removed, keep_removed, removed_since
-from ebbtide.store.trees import PIECE_BYTES, Entry
+from ebbtide.store.removed_files import Point, RemovedFile, keep_removed, keep_spare, release_removed, removed_since
+from ebbtide.store.trees import Entry
 
 LEASE_S = 1.0
 _RETRY_EVERY_S = 0.5
@@ -78,24 +80,29 @@ class Notices:
         if any(int(key.rpartition("/")[2]) > self.attempt for key in self._blobs.keys(f"jobs/{self.job}/begun/")):
             raise Fenced
 
-    def keep(self, interval: int, state: Entry) -> None:
+    def keep(self, interval: int, state: Entry, has_safe_journal: bool) -> None:
         """A file or folder of the user's is about to be removed."""
+        point, source = (self.attempt, interval), os.devnull.encode() if stat.S_ISDIR(state.mode) else state.path
+
+        def copy(folder: bytes, name: bytes) -> bytes:
+            make_file(path := os.path.join(folder, name), structs.replace(state, mode=0o600), None, contents_of(source))
+            print(f"ebbtide: until that is saved, a copy is in {os.fsdecode(path)!r}", file=sys.stderr)
+            return path
 
         def upload() -> None:
-            source = os.devnull if stat.S_ISDIR(state.mode) else state.path
-            with suppress(FileNotFoundError, PermissionError), open(source, "rb") as file:
-                removed, contents = RemovedFile(state, access_of(state.path)), iter(lambda: file.read(PIECE_BYTES), b"")
-                nonce = keep_removed(self._blobs, self.job, (self.attempt, interval), removed, contents)
+            with suppress(FileNotFoundError, PermissionError, StoreFullError):
+                removed = RemovedFile(state, access_of(state.path))
+                try:
+                    nonce = keep_removed(self._blobs, self.job, point, removed, contents_of(source))
+                except StoreFullError:
+                    name = os.fsdecode(state.path)
+                    print(f"ebbtide: the store has no room to keep {name!r}, which the job removes", file=sys.stderr)
+                    if has_safe_journal or not (state.size and (folder := folder_for_spare(state))):
+                        return
+                    nonce = keep_spare(self._blobs, self.job, point, removed, partial(copy, folder))
                 self._removed[nonce] = interval, state.path
 
-        def upload_if_it_fits() -> None:
-            try:
-                upload()
-            except StoreFullError:
-                name = os.fsdecode(state.path)
-                print(f"ebbtide: the store has no room to keep {name!r}, which the job removes", file=sys.stderr)
-
-        _insist(upload_if_it_fits)
+        _insist(upload)
 
     def removed_here(self, interval: int) -> list[str]:
         """The paths that this worker has kept from that interval on."""
@@ -107,7 +114,7 @@ class Notices:
     def forget_before(self, interval: int) -> None:
         if nonces := {nonce for nonce, (at, _) in list(self._removed.items()) if at < interval}:
             with suppress(BlobsError):  # the next checkpoint tries again
-                drop_removed(self._blobs, self.job, nonces)
+                self._blobs.delete(release_removed(self._blobs, self.job, nonces))
                 for nonce in nonces:
                     self._removed.pop(nonce, None)
 

@@ -3,16 +3,18 @@
 import errno
 import itertools
 import os
+import shutil
 import stat
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import xxhash
 
 from ebbtide.directory.evidence import state_of
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.removed_files import Access
-from ebbtide.store.trees import Entry
+from ebbtide.store.trees import PIECE_BYTES, Entry
 
 _ACCESS_LISTS = "system.posix_acl_access", "system.posix_acl_default"
 _LONGEST_STEM_BYTES = 160
@@ -85,6 +87,18 @@ def put_beside(job: str, was: Entry, access: Access | None, contents: Iterable[B
     if not found.mode:
         make_file(found.path, was, access, contents, maker)
     return found.path
+
+
+def folder_for_spare(file: Entry) -> bytes | None:
+    """The highest on the file's disk, if that has room. In its own folder, the job would list the copy."""
+    own, *above = Path(os.fsdecode(file.path)).parents
+    found = [one for one in above[:-1] if one.stat().st_dev == own.stat().st_dev and os.access(one, os.W_OK)]
+    return bytes(found[-1]) if found and shutil.disk_usage(own).free > 3 * file.size else None
+
+
+def contents_of(path: bytes) -> Iterator[bytes]:
+    with open(path, "rb") as file:
+        yield from iter(lambda: file.read(PIECE_BYTES), b"")
 
 
 def sync_with_folders(paths: Collection[bytes]) -> None:

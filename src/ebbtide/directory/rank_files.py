@@ -16,7 +16,7 @@ from msgspec import structs
 
 from ebbtide.directory.elsewhere import After, Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
-from ebbtide.directory.evidence import Call, state_of
+from ebbtide.directory.evidence import Call, digest, state_of
 from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
@@ -133,8 +133,11 @@ class RankFiles:
     def _before_elsewhere(self, path: str, event: FileEvent) -> Callable[[int], int | None] | None:
         elsewhere = self.elsewhere
         if elsewhere.stale:
+            self._hear_of_renewals(event)
             with self.lock, naming_trouble(path):
-                self._check_fresh(event)
+                is_renewed = self._check_fresh(event)
+            if is_renewed:
+                self.first_makers.of(elsewhere.stale_as[os.fsencode(path)], Maker(self.rank, 0))
         if not isinstance(event, Change):
             return None
         with naming_trouble(elsewhere.journal):
@@ -244,9 +247,9 @@ class RankFiles:
                     return self._keep_name(link_to) + self._keep_name(path)
                 return self._keep_name(path)
             case Remove(path) if os.path.lexists(path) or not self.is_private:  # another rank may make it meanwhile
-                return self._keep_name(path, may_go=True)
+                return self._keep_name(path)
             case Rename(old, new):
-                return [after for name in _renamed_names(old, new) for after in self._keep_name(name, may_go=True)]
+                return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
             case Write(path, handle, start, end) if start < end:
                 self.journal.keep_bytes(path, handle, start, end)
                 return []
@@ -258,8 +261,8 @@ class RankFiles:
             raise Fenced
         return []
 
-    def _keep_name(self, path: str, may_go: bool = False) -> list[After]:
-        self.journal.check_name(path, may_go)
+    def _keep_name(self, path: str) -> list[After]:
+        self.journal.check_name(path)
         self.journal.keep_time_above(path)
         link = self.journal.keep_name(path)
         afters: list[After] = [lambda _: self.journal.settle_name(path)]
@@ -291,8 +294,17 @@ class RankFiles:
                 call = Call(sets_attributes=True)
         return [elsewhere.before_change(rank, names[0], call)]
 
-    def _check_fresh(self, event: FileEvent) -> None:
-        """A stale plain file may be appended to, written anew or replaced. Any other use of one stops the job."""
+    def _hear_of_renewals(self, event: FileEvent) -> None:
+        """Blocks. Another worker's rank may have written a stale file anew, which counts if this host sees a change."""
+        path = os.fsencode(event.old if isinstance(event, Rename) else event.path)
+        for name in list(self.elsewhere.stale) if isinstance(event, List) else self.elsewhere.stale.keys() & {path}:
+            key = self.elsewhere.stale_as[name]
+            if name.startswith(path) and not key.endswith(digest(state_of(name))) and self.first_makers.of(key):
+                with self.lock:
+                    self.elsewhere.renew(name)
+
+    def _check_fresh(self, event: FileEvent) -> bool:
+        """A stale plain file may be appended to, or be written anew, which gives True. Any other use stops the job."""
         stale, path = self.elsewhere.stale, os.fsencode(event.new if isinstance(event, Rename) else event.path)
         needed, is_renewed = [path], False
         match event:
@@ -302,9 +314,9 @@ class RankFiles:
                 needed.append(os.fsencode(source))
             case Write(start=start, end=end, unlinked=False) if start < end and path in stale:
                 self.outside.of("spoiled")[path] = 0, 0
-                return
+                return False
             case Create(by_open=True) | Write():  # its `Open` has been checked
-                return
+                return False
             case Remove():
                 self.elsewhere.before_folder_goes(path)
             case Rename(old, _, replaces):
@@ -327,6 +339,7 @@ class RankFiles:
         if is_renewed:
             self.elsewhere.renew(path)
             self.outside.of("spoiled").pop(path, None)
+        return is_renewed
 
     def _make_folder(self, folder: str, noter: Noter | None, use: Use) -> None:
         if not os.path.lexists(folder):

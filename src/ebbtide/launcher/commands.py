@@ -13,7 +13,7 @@ from ebbtide.job.spec import JobSpec
 from ebbtide.launcher.hooks import HOOKS_FD
 from ebbtide.launcher.settings import Settings
 from ebbtide.rank import worker_end
-from ebbtide.snapshot.setup import HOME, Command, Setup
+from ebbtide.snapshot.setup import HOME, Command, Mode, Setup
 from ebbtide.snapshot.template import Template
 
 # Each rank is a node of its own to its MPI, wherever it runs.
@@ -33,7 +33,7 @@ def command_for(settings: Settings, setup: Setup, cwd: str) -> Command:
     inherited = dict(settings.environment) | cache_variables(setup.inside(setup.home))
     environment = job_environment(settings.spec.blocks, inherited, setup.inside(mpi_folder))
     environment |= rank_environment(setup.number, settings.job) | _ALONE_ON_A_NODE | {"PWD": setup.inside(cwd)}
-    if setup.watcher and setup.watcher.watches_reads:
+    if setup.mode is not Mode.UNTRACED:  # a restore may begin to watch its reads
         environment["PYTHONPATH"] = os.pathsep.join(filter(None, [_PYTHON_SITE, environment.get("PYTHONPATH")]))
     if program is None:
         return Command(worker_end.command(HOOKS_FD, _python(settings.spec)), environment, setup.inside(cwd))

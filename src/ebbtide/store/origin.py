@@ -22,7 +22,7 @@ from ebbtide.store.legacy.manifests import with_older_files
 from ebbtide.store.manifest import Extent, Manifest
 from ebbtide.store.notices import noticed
 from ebbtide.store.redundancy import undoing_writes
-from ebbtide.store.removed_files import point_of
+from ebbtide.store.removed_files import point_of, removed_since
 from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, copy_tree
 
 
@@ -53,8 +53,17 @@ def _states_elsewhere(blobs: Blobs, job: str, trees: list[SavedTree]) -> list[En
     """
     states = {state.path: state for state in noticed(blobs, job, point_of(trees))}
     for tree in (tree for tree in trees if tree.rank == ELSEWHERE):
-        states |= {state.path: state for state in tree.entries(ChunkReader(blobs)) if not state.is_only_held}
+        states |= {
+            state.path: state for state in tree.entries(ChunkReader(blobs)) if not (state.is_only_held or state.access)
+        }
     return [states[path] for path in sorted(states.keys() - set(map(os.path.dirname, states)))]
+
+
+def _removed(blobs: Blobs, job: str, trees: list[SavedTree]) -> list[Entry]:
+    """The user's files that the other job has removed since this save, or has itself been left to put back."""
+    listed = (entry for tree in trees if tree.rank == ELSEWHERE for entry in tree.entries(ChunkReader(blobs)))
+    removed = [file.listed() for _, file in removed_since(blobs, job, point_of(trees))]
+    return [entry for entry in listed if entry.access] + removed
 
 
 def copy_states(
@@ -65,11 +74,12 @@ def copy_states(
     stopped: bool,
     variables: Variables = "changed",
     ran_on: str | None = None,
+    is_running: bool = False,
 ) -> CheckpointRef:
     """Checks each state, and holds only a few chunks in memory. A copy that fails deletes what it has stored.
 
     With `variables` "new", the user has said that the states are enough. `ran_on` is the other job's full id, if
-    that job has got further than this checkpoint.
+    that job has got further than this checkpoint. While it `is_running`, what it has removed must stay away.
     """
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
     manifest = reader.manifest(ref)
@@ -102,7 +112,10 @@ def copy_states(
         for tree in (tree for tree in manifest.trees_of_states if tree.rank != ELSEWHERE):
             inherited = structs.replace(tree, attempt=ORIGIN_TERM)
             draft.trees.append(copy_tree(reader.chunks, inherited, undoable, new_key(), new_key()))
-        if ran_on and (expected := _states_elsewhere(blobs, ran_on, manifest.trees_of_states)):
-            empty = SavedTree(ELSEWHERE, ORIGIN_TERM, 0, "")
-            draft.trees.append(empty.with_entries(expected, undoable, new_key()))
+        removed = [] if is_running or ref.final else _removed(blobs, ref.job, manifest.trees)
+        if (ran_on or removed) and (
+            expected := _states_elsewhere(blobs, ran_on or ref.job, manifest.trees_of_states) + removed
+        ):
+            listed = SavedTree(ELSEWHERE, ORIGIN_TERM, 0, "").with_entries(expected, undoable, new_key())
+            draft.trees.append(copy_tree(reader.chunks, listed, undoable, new_key(), new_key()) if removed else listed)
         return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries))[0]

@@ -47,6 +47,7 @@ class Entry(Struct, frozen=True, array_like=True):
     set_up: bytes | None = None  # there too: the checksums with which the rank set it up; see `directory/sharing.py`
     is_only_held: bool = False  # elsewhere: a rank has the file open or mapped, and need not have changed it
     origin: bytes = b""  # the path with which this very file was shipped, if that is known
+    access: bytes = b""  # only of a file elsewhere that the job's origin has removed; see `removed_files.py`
 
     def part(self, start: int, length: int) -> Iterator[Span]:
         """The spans that hold this range of the contents."""

@@ -1,4 +1,4 @@
-"""In private mode this folder leads `PYTHONPATH`, so that every Python that a rank starts runs `../intentions.py`.
+"""In a traced rank this folder leads `PYTHONPATH`, so that every Python that a rank starts runs `../intentions.py`.
 
 That may be any Python, with or without Ebbtide. The `sitecustomize` that this one hides is run afterwards.
 """

@@ -231,7 +231,7 @@ async def _copy_origin(
             ran_on = source.full_id if is_behind else None
             try:
                 blobs, variables = call.leader.resources.blobs, submission.spec.variables
-                return copy_states(blobs, ref, job, upload, stopped, variables, ran_on), damage
+                return copy_states(blobs, ref, job, upload, stopped, variables, ran_on, not source.is_stopped), damage
             except OlderFilesError as error:
                 raise ConflictError(str(error)) from None
             except DamagedError as error:
