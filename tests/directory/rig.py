@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec import structs
 
-from ebbtide.directory.first_makers import NOBODY, first_makers_in
+from ebbtide.directory.first_makers import first_makers_in, settle
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.sharing import find_clash
@@ -171,9 +171,8 @@ class Job:
         asked, firsts = self.workers[-1].first_makers, self.first_makers
 
         def ask(rank, name):
-            if rank != NOBODY and self.settles_mkdir:
-                firsts.setdefault(name, rank)
-            asked.answer(name, firsts.get(name, rank))
+            if (first := settle(firsts if self.settles_mkdir else {}, name, rank)) is not None:
+                asked.answer(name, first)
 
         asked.ask = ask
         return self.workers[-1]

@@ -167,3 +167,54 @@ def test_a_program_waits_while_its_machines_do_not_see_the_shared_folder(start_c
         (tmp_path / "mount").unlink()
         assert client.wait(job, PATIENCE_S).state == "completed"
         assert client.files(job) == {"out": 5}
+
+
+TURNS = r"""
+#include <mpi.h>
+#include <stdio.h>
+#include <sys/stat.h>
+#include <unistd.h>
+int main(void) {
+    int rank, won = 0;
+    char name[20];
+    MPI_Init(0, 0);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    for (int turn = 0; turn < 20; turn++) {
+        FILE *best = turn % 3 == rank ? fopen("best", "w") : 0;
+        if (best) fprintf(best, "%d", turn), fclose(best);
+        MPI_Barrier(MPI_COMM_WORLD);
+        sprintf(name, "case-%d", turn);
+        won += access(name, F_OK) && !mkdir(name, 0777);
+    }
+    MPI_Allreduce(MPI_IN_PLACE, &won, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    MPI_Finalize();
+    return won != 20;
+}
+"""
+BLOCKS_IN_TURN = """
+import ebbtide, pathlib
+class Job(ebbtide.Job):
+    blocks = 3
+    def setup(self, block): return {}
+    def step(self, block, state):
+        for turn in range(20):
+            if turn % 3 == block.index: pathlib.Path("best").write_text(str(turn))
+            block.allreduce(0)
+        return True
+"""
+
+
+@pytest.mark.parametrize("stores", [{"shared": ""}])
+def test_messages_decide_which_rank_has_written_last_and_one_rank_wins_each_mkdir(cluster, tmp_path):
+    (case := tmp_path / "case").mkdir()
+    (case / "turns.c").write_text(TURNS)
+    (case / "job.py").write_text(BLOCKS_IN_TURN)
+    with cluster.client() as client:
+        ids = [client.submit(f"{case}/job.py:Job", workers=2).id]
+        for compiler in filter(shutil.which, ["mpicc.mpich", "mpicc.openmpi"]):
+            subprocess.run([compiler, "turns.c", "-o", "turns"], cwd=case, check=True)
+            ids.append(client.run(["./turns"], 3, directory=case).id)
+        for job in ids:
+            assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
+            client.save_files(job, tmp_path / job)
+            assert (tmp_path / job / "best").read_text() == "19"

@@ -2,6 +2,8 @@
 
 import fcntl
 import os
+import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -11,7 +13,7 @@ from ebbtide.directory.first_makers import NOBODY, FirstMakers, Maker
 from ebbtide.directory.sharing import find_clash
 from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.rank.intentions import IMPORT_FLAG, MODULE_MARK, NAMESPACE_MARK
-from ebbtide.snapshot.file_events import Lock, Read
+from ebbtide.snapshot.file_events import Lock, NotYet, Read
 from tests.directory.rig import ANEW, Job
 
 
@@ -291,11 +293,70 @@ def test_a_rank_finds_the_folder_of_another_before_it_makes_its_own(job, when):
     assert job.ranks[1].exists("out") and job.clash() is None
 
 
-def test_a_rank_does_not_find_a_folder_of_a_step_that_it_has_yet_to_begin(job):
+def test_a_rank_finds_the_folder_of_one_that_is_a_step_ahead(job):
     job.step()
     job.ranks[0].files.step(job.iteration + 1)
     job.ranks[0].mkdir("out")
-    assert not job.ranks[1].exists("out") and job.clash() is None
+    assert job.ranks[1].exists("out") and job.clash() is None
+
+
+def test_only_one_rank_wins_a_mkdir_though_both_have_looked_first(job):
+    winners = []
+    job.step()
+    for calls in [calls for calls in job.ranks.values() if not calls.exists("case")]:
+        with suppress(FileExistsError):
+            winners.append(calls.mkdir("case"))
+    assert len(winners) == 1 and job.clash() is None
+
+
+def test_a_look_waits_for_the_mkdir_of_a_rank_that_has_looked_before(job, monkeypatch):
+    for limit in "_MOST_CPU_S", "_LONGEST_S":
+        monkeypatch.setattr(f"ebbtide.directory.reservations.{limit}", 1000)
+    for calls in job.ranks.values():
+        calls.files.pids = lambda: [os.getpid()]
+    job.step()
+    assert not job.ranks[0].exists("out")
+    for _ in range(20):
+        with pytest.raises(NotYet):
+            job.ranks[1].exists("out")
+    job.ranks[0].mkdir("out")
+    assert job.ranks[1].exists("out") and job.clash() is None
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize("change", [lambda calls: calls.mkdir("out"), lambda calls: calls.remove("old")])
+def test_a_programs_listing_needs_only_the_changes_that_have_come_before_it(tmp_path, is_restored, change):
+    job = Job(tmp_path, "private", shipped={"old": b""}, has_steps=False)
+    for calls in job.ranks.values():
+        calls.mkdir(f"../{calls.files.rank}")
+    job.ranks[1].list()
+    if is_restored:
+        job.save()
+        job.restart()
+    change(job.ranks[0])
+    assert job.clash() is None
+    job.ranks[1].list()
+    assert job.clash().startswith("rank 1 needs")
+
+
+def test_a_rank_that_appends_to_a_shipped_file_needs_another_that_has_emptied_it(job):
+    job.step()
+    job.ranks[1].append("input", b"new")
+    job.ranks[0].files.noter.stamp = lambda: 2  # it has heard from that rank
+    job.ranks[0].write("input", b"")
+    job.save()
+    assert (job.clash(), job.fetch()["input"]) == (None, b"")
+    job.step()
+    job.ranks[1].append("input", b"new")
+    assert job.clash() == "rank 1 needs 'input', which rank 0 wrote"
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_a_rank_may_open_a_large_input_for_updating_while_another_reads_it(job, is_own):
+    with Path(job.ranks[0].cwd, "mesh").open(), subprocess.Popen("cat", stdin=subprocess.PIPE) as other:
+        job.ranks[1].files.pids = lambda: [os.getpid() if is_own else other.pid]
+        os.close(job.ranks[1].open("mesh", os.O_RDWR))
+    assert bool(job.clash()) == is_own
 
 
 def test_a_rank_that_has_ceased_to_ask_about_a_name_clashes_if_it_misses_the_folder(job):

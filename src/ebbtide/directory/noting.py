@@ -12,7 +12,7 @@ from pathlib import Path
 from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
 from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
-from ebbtide.directory.sharing import Scratch, Use, Uses
+from ebbtide.directory.sharing import FOR_EVER, Scratch, Use, Uses
 from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MARKS, MODULE_MARK, NAMESPACE_MARK, PATTERN_MARK
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
@@ -53,6 +53,9 @@ class Noter:
         self._locks: set[bytes] = set()  # the exclusive ones that it has taken in this iteration
         self._first_looks = Counter[str]()
         self.is_first_to_look = False  # no rank has made the name that the next event looks for
+        self.announced = FOR_EVER  # how many names had been announced before the next event, if that is a listing
+        self.misled: set[str] = set()  # its last look found nothing there, whatever other ranks had made
+        self.stamp: Callable[[], int] = lambda: 1  # see `Port.stamp`
         self._entered: set[str] = set()  # in this iteration, with all the folders above them
         self._maybe_open: set[str] = set()  # to be read, which the rank may do in any later iteration
         # A restored rank may hold any lock that it has ever taken.
@@ -92,15 +95,24 @@ class Noter:
             spans, name = self.uses.of(use), self._relative(path)
             first, last = spans.get(name, (self.iteration, self.iteration))
             spans[name] = min(first, self.iteration), max(last, self.iteration)
+            if use in ("listed", "matched"):
+                self.uses.listed_at[name] = self.announced
             if use in ("removed", "discarded"):  # the other ranks' copies would outlast that
-                self.uses.set_up.pop(name, None)
+                for notes in self.uses.set_up, self.uses.stamps, self.uses.of("extended"):
+                    notes.pop(name, None)
             elif use in ("read", "listed", "matched") and is_a_look:
                 self._count_look(path)
             elif use == "wrote":
+                self.uses.stamps[name] = self.uses.stamps.get(name, (0, 0))[0], self.stamp()
                 if path in self._recent:
                     self._recent[path].has_written = True
                 if name in self.uses.set_up:
                     self.note("altered", path)
+
+    def _note_anew(self, path: str) -> None:
+        if not self._only_reads:
+            self.uses.stamps[name := self._relative(path)] = (stamp := self.stamp()), stamp
+            self.uses.of("extended").pop(name, None)
 
     def note_set_up(self) -> None:
         """Comes before the recent uses are forgotten, and before the notes are read."""
@@ -133,23 +145,22 @@ class Noter:
         return bool(span and span[1] >= self.iteration)
 
     def should_ask_about(self, path: str, received: int) -> bool:
-        """Whether the rank may have heard, since it last asked, that another has made a folder of this missing name."""
-        if (now := (self.iteration, received)) in (asked := self._asked.setdefault(path, [])):
+        """Whether to ask if another rank has made a folder of this missing name."""
+        now, asked = (self.iteration, received), self._asked.setdefault(path, [])
+        if now in asked and not self.follows_others(received):
             return False
-        if len(asked) == _MOST_QUESTIONS:
+        if len({*asked, now}) > _MOST_QUESTIONS or asked.count(now) == _MOST_QUESTIONS:
             self.note("missed", path)
             return False
         asked.append(now)
         return True
 
-    def may_follow(self, iteration: int, received: int) -> bool:
-        """Whether the rank is to see what another has done in that iteration.
+    def follows_others(self, received: int) -> bool:
+        """Whether the rank is to see the folders that others have made since its own iteration began.
 
         Blocks that all clear one folder as they start would clash if it did, and with no message nothing orders them.
         """
-        if iteration == self.iteration < 0 and self._count_received:
-            return received != self._received_unasked
-        return iteration <= self.iteration
+        return self.iteration >= 0 or not self._count_received or received != self._received_unasked
 
     def before(self, event: FileEvent) -> None:
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:
@@ -198,6 +209,10 @@ class Noter:
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
                 if append:
                     self.note("appended", path)
+                    if start and self._relative(path) not in self.uses.of("wrote"):
+                        self.note("extended", path)
+                elif not (start or mapped):
+                    self._note_anew(path)
                 if mapped:  # so its contents may change unseen
                     self._recent_of(path).needs_other = True
                     self.uses.scratch.get(self.iteration, {}).pop(self._relative(path), None)
@@ -231,6 +246,7 @@ class Noter:
                 self._take_back("read", path)
             recent.is_own, recent.is_updating = True, reads and not recent.is_hdf5
             self._note_scratch(path)
+            self._note_anew(path)
             if recent.is_updating:
                 self.note("read", path)
             self._maybe_open.update([path] if reads else [])
@@ -363,6 +379,7 @@ class Noter:
                 if self._recent_of(new + below).is_own:
                     self._note_scratch(new + below, old + below)
                 self.note("made" if is_folder else "wrote", new + below)
+                self._note_anew(new + below)
                 if self._relative(old + below) in self.uses.of("appended"):
                     self.note("appended", new + below)
             self._remove(old + below)

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
+from functools import cached_property, partial
 from pathlib import Path
 
 from msgspec import structs
@@ -20,10 +20,12 @@ from ebbtide.directory.evidence import Call, digest, state_of
 from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
+from ebbtide.directory.reservations import Reservations
 from ebbtide.directory.room import Room, check_result
-from ebbtide.directory.sharing import Use, Uses
+from ebbtide.directory.sharing import FOR_EVER, Use, Uses
 from ebbtide.directory.shipped import Shipped
 from ebbtide.rank.intentions import MARKS
+from ebbtide.snapshot import procfs
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
@@ -65,6 +67,7 @@ class RankFiles:
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
     has_steps: bool
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
+    pids: Callable[[], list[int]] = list  # of its processes
     _room_at_home: Room | None = None
 
     @property
@@ -79,6 +82,10 @@ class RankFiles:
     def temporary(self) -> str:
         """A program's TMPDIR. It is the rank's own, as on a node, but its files' names hold for every rank."""
         return f"{self.job_folder}/{TEMPORARY}/{self.rank}"
+
+    @cached_property
+    def _reservations(self) -> Reservations:
+        return Reservations(self.first_makers, self.pids)
 
     def make_temporary(self) -> None:
         """Blocks."""
@@ -176,14 +183,15 @@ class RankFiles:
                 if (first := self.first_makers.of(self.journal.relative(folder))) and first.rank != self.rank:
                     with self.lock, naming_trouble(path):
                         self._make_folder(folder, noter, "assumed")
-            case Read(path) if not (os.path.lexists(path) or os.path.basename(path).startswith(MARKS)):
-                self._settle_lookup(path, noter)
+            case Read(path, opened) if not (os.path.lexists(path) or os.path.basename(path).startswith(MARKS)):
+                self._settle_lookup(path, opened, noter)
             case Rename(old, new) if os.path.isdir(old) and not (os.path.islink(old) or os.path.lexists(new)):
                 self._is_first(self.journal.relative(new), noter)
             case Create(path, True) if not os.path.lexists(path) and os.path.isdir(os.path.dirname(path)):
                 is_first = self._is_first(self.journal.relative(path), noter)
+                self._reservations.end(self.journal.relative(path))
                 with self.lock, naming_trouble(path):
-                    if noter.has_looked_for(path):  # it was told that there is none, and must not now be told otherwise
+                    if path in noter.misled and noter.has_looked_for(path):  # it must not now be told otherwise
                         return
                     if is_first:
                         noter.note("made first", path)
@@ -197,26 +205,40 @@ class RankFiles:
 
     def _order_with_makers(self, event: FileEvent, noter: Noter) -> None:
         """No iterations show that a program's look has come before a name was made, so the coordinator does. Blocks."""
+        changed, noter.announced = [], FOR_EVER
         match event:
+            case List():
+                noter.announced = self.first_makers.count_announced()
             case Create(path):
-                self.first_makers.announce(self.journal.relative(path), self.rank)
+                changed = [path]
+            case Remove(path) if os.path.lexists(path):
+                changed = [path]
             case Rename(old, new):
-                for path in _renamed_names(old, new):
-                    self.first_makers.announce(self.journal.relative(path), self.rank)
+                changed = _renamed_names(old, new)
             case Read(path, watched=False) if not os.path.lexists(path) and noter.may_look_first(path):
                 noter.is_first_to_look = self.first_makers.is_unannounced(self.journal.relative(path))
+        numbers = {name: self.first_makers.announce(name) for name in map(self.journal.relative, changed)}
+        with self.lock:
+            for name, number in numbers.items():
+                noter.uses.announced_at.setdefault(name, number)
 
     def _is_first(self, name: bytes, noter: Noter) -> bool:
         first = self.first_makers.of(name, Maker(self.rank, noter.iteration))
         return bool(first and first.rank == self.rank)
 
-    def _settle_lookup(self, path: str, noter: Noter) -> None:
+    def _settle_lookup(self, path: str, opened: bool, noter: Noter) -> None:
         received, name = self.count_received(), self.journal.relative(path)
         with self.lock:
-            if name in noter.uses.of("removed") or not noter.should_ask_about(path, received):
+            noter.misled.add(path)
+            is_repeated = self._reservations.is_waiting
+            if name in noter.uses.of("removed") or not (is_repeated or noter.should_ask_about(path, received)):
                 return
+        if follows := noter.follows_others(received):
+            noter.misled.discard(path)
+            if not opened:
+                self._reservations.reserve(name, Maker(self.rank, noter.iteration))
         first = self.first_makers.of(name)
-        if first and first.rank != self.rank and noter.may_follow(first.iteration, received):
+        if first and first.rank != self.rank and (follows or first.iteration < noter.iteration):
             with self.lock, naming_trouble(path):
                 self._make_folder(path, noter, "assumed")
 
@@ -359,8 +381,8 @@ class RankFiles:
 
     def _detach(self, path: str, noter: Noter) -> None:
         if is_within(path, self.job_folder) and self.shipped.is_borrowed(path):
-            if is_open(path):  # if this rank has it open, that descriptor would miss the change
-                noter.note("detached", path)
+            if is_open(path) and _may_hold(self.pids(), os.lstat(path).st_ino):
+                noter.note("detached", path)  # that descriptor would miss the change
             self.journal.keep_name(path)
             os.replace(shutil.copy2(path, f"{self.job_folder}.copy"), path)
             for name in self.shipped.twins.get(self.journal.relative(path), ()):
@@ -368,6 +390,18 @@ class RankFiles:
                     self.journal.keep_name(twin)
                     os.unlink(twin)
                     os.link(path, twin)
+
+
+def _may_hold(pids: list[int], inode: int) -> bool:
+    """Devices are not compared, since a map may show another than `stat` does."""
+    held = set[int]()
+    for pid in pids:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            held.update(area.inode[1] for area in procfs.areas(pid))
+            for link in os.scandir(f"/proc/{pid}/fd"):
+                with suppress(FileNotFoundError):
+                    held.add(link.stat().st_ino)
+    return inode in held or not pids  # a rank that is being restored has none yet
 
 
 def _renamed_names(old: str, new: str) -> list[str]:

@@ -149,9 +149,9 @@ def checksum_in(entry: Entry, number: int) -> bytes:
 
 
 def _with_history(entry: Entry, uses: Uses) -> Entry:
-    _, last = uses.of("wrote").get(entry.path, (0, 0))
+    (_, last), stamps = uses.of("wrote").get(entry.path, (0, 0)), uses.stamps.get(entry.path, (0, 0))
     is_appended, set_up = entry.path in uses.of("appended"), uses.set_up.get(entry.path)
-    return structs.replace(entry, written_in=last, is_appended=is_appended, set_up=set_up)
+    return structs.replace(entry, written_in=last, is_appended=is_appended, set_up=set_up, stamps=stamps)
 
 
 def _newest_base(journal: Path, at_most: int) -> int:

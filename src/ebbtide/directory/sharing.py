@@ -27,7 +27,8 @@ from ebbtide.directory.node_names import NodeNotes, find_need
 Use = Literal[
     "wrote",  # made or changed a file or link
     "appended",  # which counts as "wrote" too
-    "altered",  # and so does this: wrote a file that it had set up
+    "extended",  # appended to contents that it was shipped with
+    "altered",  # wrote a file that it had set up
     "made",  # a folder
     "made first",  # and was given to understand that no other rank had
     "locked",
@@ -44,7 +45,7 @@ Use = Literal[
     "sought",  # an import looked for a module or package of this name
     "sought anywhere",  # and found none on its whole path, so that a plain folder would have done
     "assumed",  # wrote into a folder that was missing, and was given one, since another rank may have made it
-    "detached",  # changed a large shipped file while the machine's one copy of it was open
+    "detached",  # got its own copy of a large shipped file while it had the machine's one copy open
     "missed",  # found nothing of that name, and did not ask whether another rank had made such a folder
     "spoiled",  # outside the job's directory: appended to a stale file, which so has too much or too little
 ]
@@ -63,7 +64,7 @@ _CHANGES: tuple[Use, ...] = ("wrote", "made", "removed")
 _ALL_CHANGES: tuple[Use, ...] = (*_CHANGES, "discarded", "made first", "locked")
 _MODULES = (b".py", b".pyc", b".so")
 _Children = dict[bytes, dict[str, bytes]]  # by folder and name, the paths that some rank has changed
-_FOR_EVER = 1 << 62  # in place of an iteration
+FOR_EVER = 1 << 62  # in place of an iteration, or of a count of announcements
 
 
 class Scratch(Struct, array_like=True):
@@ -86,6 +87,9 @@ class Uses(Struct, array_like=True):
     set_up: dict[bytes, bytes] = {}  # the checksums that each file had when the rank had set it up
     node: NodeNotes = msgspec.field(default_factory=NodeNotes)
     scratch: dict[int, dict[bytes, Scratch]] = {}  # by iteration and path, once the job has left private mode
+    announced_at: dict[bytes, int] = {}  # in a program, the number of each name's announcement; see `first_makers.py`
+    listed_at: dict[bytes, int] = {}  # and how many there had been when the rank last listed each folder or pattern
+    stamps: dict[bytes, tuple[int, int]] = {}  # as in `Entry`
 
     def of(self, use: Use) -> dict[bytes, tuple[int, int]]:
         return self.spans.setdefault(use, {})
@@ -178,24 +182,33 @@ def _clash_in_trees(ranks: list[Uses]) -> str | None:
     modules = defaultdict[bytes, list[bytes]](list)  # by the path without its suffixes
     for path in {path for _, path in changers if path.endswith(_MODULES)}:
         modules[os.path.join(os.path.dirname(path), os.path.basename(path).partition(b".")[0])].append(path)
+    announced_at: dict[bytes, int] = {}
     for uses in ranks:
-        for path, last, changes in _needs(uses, children, modules):
+        for path in (path for change in _CHANGES for path in uses.of(change)):
+            announced_at[path] = min(announced_at.get(path, FOR_EVER), uses.announced_at.get(path, 0))
+    for uses in ranks:
+        for path, last, changes in _needs(uses, children, modules, announced_at):
             for change in changes:
                 for key, earliest in changers.get((change, path), {}).items():
                     is_alike = key is not None and key == uses.set_up.get(path)
                     for first, other in earliest:
                         if other != uses.rank and first <= last and not is_alike:
                             return f"rank {uses.rank} needs {uses.shown(path)}, which rank {other} {change}"
-        for path, (first, _) in uses.of("assumed").items():
-            if not any(made <= first for made, _ in changers["made", path].get(None, ())):
+        for path in uses.of("assumed"):
+            if not changers["made", path]:
                 return f"rank {uses.rank} needs to know whether another rank has made {uses.shown(path)}"
+        for path in uses.of("extended").keys() & uses.of("wrote").keys():
+            own = uses.of("wrote")[path][1], uses.stamps.get(path, (0, 0))[1]
+            for one in (one for one in ranks if one is not uses and path in one.of("wrote")):
+                if (began := one.stamps.get(path, (0, 0))[0]) and (one.of("wrote")[path][0], began) <= own:
+                    return f"rank {uses.rank} needs {uses.shown(path)}, which rank {one.rank} wrote"
         for path in uses.of("detached"):
             return f"rank {uses.rank} changes {uses.shown(path)} while it is open"
     return None
 
 
 def _needs(
-    uses: Uses, children: _Children, modules: dict[bytes, list[bytes]]
+    uses: Uses, children: _Children, modules: dict[bytes, list[bytes]], announced_at: dict[bytes, int]
 ) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
     for use, changes in _AFFECTED_BY.items():
@@ -205,15 +218,15 @@ def _needs(
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
             if use == "read" and path in uses.of("wrote"):
                 yield path, last, ("discarded",)
-    listings = [([*children.get(folder, {}).values()], span) for folder, span in uses.of("listed").items()]
-    listings += [(_matches(pattern, children), span) for pattern, span in uses.of("matched").items()]
-    for paths, (first_listed, last) in listings:
-        for path in paths:
+    listings = [(folder, [*children.get(folder, {}).values()], span) for folder, span in uses.of("listed").items()]
+    listings += [(pattern, _matches(pattern, children), span) for pattern, span in uses.of("matched").items()]
+    for listed, paths, (first_listed, last) in listings:
+        for path in (path for path in paths if announced_at.get(path, 0) <= uses.listed_at.get(listed, FOR_EVER)):
             own = uses.of("wrote").get(path) or uses.of("made").get(path) or uses.of("assumed").get(path)
             yield path, last, ("removed",) if own and own[0] < first_listed else _CHANGES
     for watched in uses.of("watched"):
         for path in watched, *children.get(watched, {}).values():
-            yield path, _FOR_EVER, _AFFECTED_BY["entered"] if path == watched else (*_CHANGES, "discarded")
+            yield path, FOR_EVER, _AFFECTED_BY["entered"] if path == watched else (*_CHANGES, "discarded")
     for module, (_, last) in uses.of("sought").items():
         for path in module + b"/__init__.py", *modules.get(module, ()):
             if path not in uses.of("wrote"):  # or else the rank has read its own

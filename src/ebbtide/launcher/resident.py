@@ -344,7 +344,9 @@ class Resident:
         self._files = files = await asyncio.to_thread(
             settings.retry, partial(settings.directory.add_rank, self.rank, parcel)
         )
-        files.count_received = self._count_received
+        files.count_received, files.pids = self._count_received, self.pids
+        if files.noter:
+            files.noter.stamp = self.ports.fabric.stamp
         names = settings.spec.program.directory if settings.spec.program else []
         setup = Setup(
             job=settings.job,

@@ -319,7 +319,7 @@ class MakesFolder(_Message, frozen=True):
     """A rank in private mode is about to make a folder. The coordinator answers with `FirstMaker`."""
 
     name: bytes
-    rank: int  # as `Maker.number` gives it, with its iteration; or -1, only to ask
+    rank: int  # as `Maker.number` gives it, with its iteration; or negative, as in `first_makers.settle`
 
 
 class FileUses(_Message, frozen=True):

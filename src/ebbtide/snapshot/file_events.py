@@ -116,6 +116,10 @@ class OnNode(Struct, frozen=True):
     act: NodeAct
 
 
+class NotYet(Exception):
+    """The call must wait for another rank's. The watcher hears of other ranks' calls, and then of this one again."""
+
+
 class FileWatcher(Protocol):
     @property
     def watches_reads(self) -> bool:
@@ -130,7 +134,7 @@ class FileWatcher(Protocol):
     def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
         """Runs in the rank's tracer thread, while the call waits. In one process, no two of these run at once.
 
-        If it raises, the call never runs: the rank is killed, and its `Ending` has the exception.
+        If it raises anything but `NotYet`, the call never runs: the rank is killed, and its `Ending` has the exception.
         What it returns is called once the call has run, with its result or minus its error number. That may return
         another result for the rank.
         """

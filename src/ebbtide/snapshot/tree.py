@@ -16,7 +16,7 @@ from ebbtide.base import linux
 from ebbtide.snapshot import limits, procfs, stub, x86_64
 from ebbtide.snapshot.clocks import Offsets
 from ebbtide.snapshot.errors import CannotGoOn, RankGone
-from ebbtide.snapshot.file_events import FileEvent, OnNode, Rename
+from ebbtide.snapshot.file_events import FileEvent, NotYet, OnNode, Rename
 from ebbtide.snapshot.id_shares import draw_share
 from ebbtide.snapshot.identities import Identities
 from ebbtide.snapshot.image import PAGE_BYTES
@@ -31,6 +31,7 @@ from ebbtide.snapshot.x86_64 import Registers
 
 _A = TypeVar("_A")
 _T = TypeVar("_T")
+_ASKS_AGAIN_S = 0.004
 _watchers = threading.Lock()
 NO_ID = limits.LARGEST_PID_MAX  # no task of any host has it
 _FIRST_ID = 300
@@ -239,8 +240,10 @@ class Tree:
 
     def _consult(self, watcher: Callable[[_A], _T], argument: _A) -> _T:
         try:
-            with _watchers:
-                return watcher(argument)
+            while True:
+                with suppress(NotYet), _watchers:
+                    return watcher(argument)
+                time.sleep(_ASKS_AGAIN_S)
         except Exception as error:
             self.fail(error)
             raise RankGone(str(error)) from error

@@ -48,6 +48,7 @@ class Entry(Struct, frozen=True, array_like=True):
     is_only_held: bool = False  # elsewhere: a rank has the file open or mapped, and need not have changed it
     origin: bytes = b""  # the path with which this very file was shipped, if that is known
     access: bytes = b""  # only of a file elsewhere that the job's origin has removed; see `removed_files.py`
+    stamps: tuple[int, int] = (0, 0)  # in a rank's own tree, when it last began and last wrote the file: `Port.stamp`
 
     def part(self, start: int, length: int) -> Iterator[Span]:
         """The spans that hold this range of the contents."""
@@ -118,12 +119,19 @@ def versions_by_path(listings: Mapping[int, list[Entry]]) -> dict[bytes, list[tu
     for rank, entries in listings.items():
         for entry in entries:
             versions[entry.path].append((rank, entry))
-    return {path: _distinct(sorted(found, key=_claim)) for path, found in sorted(versions.items())}
+    return {path: _distinct(_by_claim(found)) for path, found in sorted(versions.items())}
 
 
-def _claim(version: tuple[int, Entry]) -> tuple[int, ...]:
-    rank, entry = version
-    return not entry.mode, rank != SHARED, -entry.written_in, entry.checksums == entry.set_up, not entry.size, rank
+def _by_claim(versions: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:
+    """Within an iteration, a version yields to one that was begun after it was written. Others go by rank."""
+    begun = max((entry.written_in, entry.stamps[0]) for _, entry in versions)
+
+    def claim(version: tuple[int, Entry]) -> tuple[int, ...]:
+        rank, entry = version
+        is_replaced, is_as_set_up = (entry.written_in, entry.stamps[1]) < begun, entry.checksums == entry.set_up
+        return not entry.mode, rank != SHARED, -entry.written_in, is_replaced, is_as_set_up, not entry.size, rank
+
+    return sorted(versions, key=claim)
 
 
 def _distinct(versions: list[tuple[int, Entry]]) -> list[tuple[int, Entry]]:

@@ -10,7 +10,7 @@ import math
 from msgspec import structs
 
 from ebbtide.base.trouble import Kind, Trouble
-from ebbtide.directory.first_makers import NOBODY, first_makers_in
+from ebbtide.directory.first_makers import first_makers_in, settle
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Directive, TaskOrder
@@ -102,9 +102,8 @@ class Coordinator:
                 attempt.reconfig.ready(sender, message.handoff_id)
                 return
             case peer.MakesFolder(name, rank):
-                if rank != NOBODY:
-                    attempt.first_makers.setdefault(name, rank)
-                self._out.append(Send([sender], peer.FirstMaker(name, attempt.first_makers.get(name, NOBODY))))
+                if (first := settle(attempt.first_makers, name, rank)) is not None:
+                    self._out.append(Send([sender], peer.FirstMaker(name, first)))
                 return
             case peer.AtFence():
                 attempt.fences.add(message)
