@@ -6,7 +6,7 @@ from `TMPDIR`. The rest was in private mode, or at a job's end.
 
 | what they found | options | chosen |
 | --- | --- | --- |
-| Every rank's `mkdir` succeeded. | To call that a clash would stop `try: mkdir` and `mkdir -p`, which look just like a lock. To roll back and replay with one winner would cost nearly every job a rollback. | The coordinator keeps a table of first makers, at one round trip a new folder. Two winners still clash, so safety does not rest on it. A rank that has looked and found no folder may always make it, or `if not exists: mkdir` would always fail. |
+| Every rank's `mkdir` succeeded. | To call that a clash would stop `try: mkdir` and `mkdir -p`, which look just like a lock. To roll back and replay with one winner would cost nearly every job a rollback. | The coordinator keeps a table of first makers, at one round trip a new folder. Two winners still clash, so safety does not rest on it. A look [waits for an earlier looker](bugs/private-mode-does-not-order-by-messages.md), or `if not exists: mkdir` would always fail. |
 | A write into a missing folder never failed, since another rank might have made it. All three drawn seeds stopped over that. | | The same table is asked. |
 | All ranks write `mesh.in` in `setup`, or compile one library, and read it later. That needed a shared file system. | Hashing every file at a checkpoint would lengthen the pause. Equal contents alone are unsound: each rank's counter holds 1. | A file written before the first step, with no message received meanwhile and nothing read, is hashed once. Ranks with equal hashes need nothing of each other. Since a lock could order such writes, locks now count as needs. |
 | Each rank's copy of `settings.txt` was fetched. | 0.5.0 dropped all equal parts, and so lost equal lines of a log. | Equal parts are dropped unless they were appended. |

@@ -14,12 +14,12 @@ against 8-13 inside the directory.
 **Proof.** A change in the second after a kill, or during a map, used to be taken for the job's, which [erased others' bytes](bugs/rollback-erases-others-bytes.md).
 Accepting only the noted state failed a job that did nothing but append, in one kill of four. So before each call the worker also notes what it will leave:
 
-- For a write, the checksum of each page. Every page that an undo would replace must be an old one or one of those.
-- For an append, whose offset another rank may shift, the checksums of its bytes. They must explain the file's tail, and all appends must add up to its growth.
+- For a write, the checksum of its share of each page. Every byte that an undo would replace must be an old one, or lie in such a share.
+- An append's offset may be shifted by another rank's. It is then sought where other writes end, and all appends must add up to the file's growth.
 - For a map, nothing, since a dirty page does not show who has stored into it. A mapped file that has changed is left alone.
 
-Ranks that write into one page at once cannot foresee it, so with several writers a page also counts as a worker has seen it after its call. A file that has come by a rename has no checksums.
-In those cases a stranger's write is missed if it falls wholly within a call. If a worker is only paused, its rank's call may yet run, so the file is left alone and may not be written anew.
+A later write may cover part of a share, so the bytes that it replaces are logged too. To log the written bytes instead would double a large output.
+If a worker is only paused, its rank's call may yet run, so the file is left alone and may not be written anew.
 
 **A wrong first version** undid each path by itself. If the job had renamed `a` to `b`, and the user then made a new `a`, it would have removed `b` and
 been unable to restore `a`. An interval's renames are now undone together or not at all.

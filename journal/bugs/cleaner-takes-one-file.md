@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** Before a tree is saved or moved, every name that its listing and journal say is there must be there. That takes one `lstat` for each.
 
-**Left.** A removal is missed if the job removes and makes that name before it, and makes it again after it, all between two saves. A Python job's `TMPDIR` has no journal, and is not checked.
+The journal also logs the start and end of each call on a name. So a removal is noticed even if the job itself removes and remakes that name between the same two saves.
+
+**Left.** A Python job's `TMPDIR` has no journal, and is not checked. Its files keep their times through a move, so a cleaner can take an old one, as it can under `mpiexec`.
 
 **Test.** `tests/directory/test_own_tree.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -10,7 +10,13 @@ Another job moved a file into its directory and failed, and the file was nowhere
 **Fix.** Before a rank removes a file that the job has not made, its worker stores it (`store/removed_files.py`), until the removal is saved.
 The next attempt puts it back, or beside its name if that is taken. Meanwhile `result --files` fetches it, and the job's error says so if the worker that fails has removed it.
 
-**Left.** A file that does not fit in the store is only in the journal, and the job's log says so. Waiting for room hung a job that deleted files to make some.
-A job submitted `--from` the failed one does not put the file back, and `delete` takes the stored copy.
+A job that is submitted `--from` a stopped one gets its own copies of those files, and puts them back.
+
+A file that does not fit in the store is still in the journal. If that is on the machine's own disk, the worker also makes a spare copy on the file's disk, and the log says where.
+It lies in the highest folder that the job can write, since in the file's own folder it would show in the job's listings, and fail its `rmdir`.
+
+**Left.** With no shared folder, no room in the store, and no room or higher folder on its own disk, the file is only in the machine's journal, and the job's log says so.
+No place that outlasts the machine is left, so the only cure is to refuse the removal. Waiting for room hung a job that deleted files to make some.
+`delete` takes the stored copy with the rest of the job.
 
 **Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.

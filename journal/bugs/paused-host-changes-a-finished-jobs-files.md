@@ -11,4 +11,11 @@ A new tree has only copies.
 
 **Left.** Nothing stops a call that was admitted before the pause, or a store into a map. With a shared folder the journal shows that, and the job stops by name. With none it does not.
 
+No check by the worker can close that gap, since the pause may fall between the check and the call, or within the kernel. Only the file system could refuse the late write, and POSIX has no way to ask for that.
+These were weighed, and not built:
+
+- To give the name a new inode would disarm the paused rank's descriptors. It would also part every other process from the file, and lose their later writes. A late `open`, `rename` or `unlink` would still land.
+- To stop the job whenever a lost worker has written the file would stop every job with a progress file at every lost machine, since the new attempt cannot tell a dead host from a paused one.
+- To note each call's start and end in the store would cost two stored objects for each write.
+
 **Test.** `tests/directory/test_others_data.py` and `tests/directory/test_rollbacks.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -9,7 +9,17 @@ Blocks that ask whether a folder exists before they claim it by `mkdir` counted 
 
 **Fix.** A program's ranks announce each new name to the coordinator before they make it. A look that finds no announcement has come first, and is no need.
 
-**Left.** The listing, the `mkdir` and the last writer. Messages carry no clock, and their envelope is a stored format. Failing the loser's `mkdir` breaks `if not exists: mkdir`.
-Ordering writers by the time of day makes the names of a log's parts differ from run to run.
+The coordinator numbers the announcements, and a listing needs only those that have come before it. OpenFOAM's `damBreak` and a box of water in GROMACS now complete.
 
-**Test.** `tests/directory/test_private_mode.py`. What is left is in `tests/known_issues/test_files.py`.
+*The last writer.* Each message carries a logical time, in four bytes of its envelope that were padding (`Port.stamp`). A version yields to one that another rank has begun at a later time.
+Versions that no message orders still go by rank. Ordering them by the time of day made the names of a log's parts differ from run to run.
+
+*The `mkdir`.* The loser's call fails, though it has looked first. That alone breaks `if not exists: mkdir`, so the first rank to look reserves the name, and the others' looks wait for it (`directory/reservations.py`).
+A rank also finds the folder of one that is a step ahead, as under `mpiexec`.
+
+**Cost.** A look for a missing name takes a second round trip. It waits while a rank that has just looked for the same name runs on, for up to 20 ms of that rank's processor time. A program's listing takes a round trip.
+
+**Left.** In a constructor or `setup`, before its first message, a block that has looked first may still make a folder that another has made. Released jobs have every block run
+`if exists: rmtree` and then `mkdir` there. Up to the answer, their calls are those of a claim, and each needs the opposite answer.
+
+**Test.** `tests/directory/test_private_mode.py` and `tests/directory/test_on_a_cluster.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -1,6 +1,6 @@
 # A file that was written anew stayed stale on the other workers
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A job failed with status 74 after a resume, though its log was right.
 
@@ -8,6 +8,6 @@ Status: partly fixed
 
 **Fix.** A checkpoint and a moving rank also say which files have been written anew.
 
-**Left.** Until a move or a restore tells it, another worker stops the job by name if one of its ranks reads the file.
+In between, the worker tells the coordinator. Another believes that if it had found the very same stale file, and now sees a change, since each host may have its own file of that name.
 
-**Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.
+**Test.** `tests/directory/test_others_data.py`.

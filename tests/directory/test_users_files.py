@@ -1,11 +1,10 @@
-"""Known issues of the user's own files that take a real cluster to show."""
+"""The user's own files, outside a job's directory, on a real cluster."""
 
 import sys
 
 import pytest
 
 from tests.conftest import eventually, globbed
-from tests.known_issues.shown import Shown, expect
 
 PATIENCE_S = 120
 APPENDS_TWICE = """
@@ -17,10 +16,6 @@ while not os.path.exists(gate):
     time.sleep(0.05)
 eval(append, {"line": b"last"}, globals())
 """
-
-
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
 
 
 @pytest.fixture
@@ -39,7 +34,7 @@ def case(tmp_path):
     "append",
     [
         pytest.param("os.write(os.open(log, os.O_WRONLY | os.O_CREAT | os.O_APPEND), line)", id="os.open"),
-        pytest.param("open(log, 'ab').write(line)", id="open", marks=known("Python's `open` asks for the length")),
+        pytest.param("open(log, 'ab').write(line)", id="open"),
     ],
 )
 def test_a_program_may_append_to_a_log_that_somebody_else_has_appended_to(client, case, tmp_path, append):
@@ -53,11 +48,10 @@ def test_a_program_may_append_to_a_log_that_somebody_else_has_appended_to(client
     gate.touch()
     client.resume(job)
     error = client.wait(job, PATIENCE_S).error or ""
-    expect(f"the job needs '{log}'" not in error, error)
+    assert f"the job needs '{log}'" not in error
     assert log.read_text() == "first other last"
 
 
-@known("only a worker drops these copies, after a later save")
 def test_a_completed_job_keeps_no_copy_of_a_file_that_it_has_removed(shared_cluster, client, case, tmp_path):
     def is_archived():
         lines = (line for path in shared_cluster.history.glob("contr*") for line in path.read_text().splitlines())
@@ -70,4 +64,4 @@ def test_a_completed_job_keeps_no_copy_of_a_file_that_it_has_removed(shared_clus
     assert client.wait(job, PATIENCE_S).state == "completed" and not survey.exists()
     eventually(is_archived, PATIENCE_S)
     kept = globbed(shared_cluster.directory, f"checkpoints/jobs/{job}*/removed-contents/*")
-    expect(not kept, f"the store keeps {kept}")
+    assert not kept
