@@ -154,6 +154,22 @@ def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_
     assert "with no fault to explain it" in " ".join(audit(history.write()).complaints)
 
 
+def test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained(start_scenario, tmp_path):
+    sizes = {"min_workers": 3, "max_workers": 3}
+    plan = JobPlan(Diary, {"blocks": 3, "iterations": ITERATIONS}, 3, "fixed", "diary", sizes)
+    scenario = start_scenario(plan=plan, **POOL | {"pool": {}})
+    client, before = scenario.client, await_unsaved_copy(scenario)
+    lost, drained = before.machines
+    client.set_pool(max_machines=1)
+    assert scenario.injector.strike(KillMachine(lost))
+    eventually(lambda: scenario.status.state == "recovering", 90)
+    client.drain(drained)
+    eventually(lambda: not any(one.state in ("up", "draining") for one in client.machines()), 90)
+    assert scenario.status.saved >= before.copied
+    client.set_pool(max_machines=4)
+    assert_diary_is_right(scenario, tmp_path, rollbacks=1)
+
+
 def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(start_scenario, tmp_path):
     (folder := tmp_path / "tally").mkdir()
     outside, lines = tmp_path / "outside", "".join(f"{number:3}\n" for number in range(ITERATIONS))

@@ -43,6 +43,7 @@ class Task:
     until: float = math.inf
     lost: bool = False
     shares: bool = False  # its job has a claim, and not a whole core for each worker
+    only_saves: bool = False  # it may run no rank, and so takes no core
     started: bool = False
     in_charge: bool = False
     has_iterated: bool = False
@@ -211,14 +212,14 @@ class Judge:
 
     def _check_room(self, machine, verb, tasks):
         """A worker has a whole core to itself, or shares one of the others with a bounded number."""
-        shares = Counter(task.shares for task in tasks if task.role == "worker")
+        shares = Counter(task.shares for task in tasks if task.role == "worker" and not task.only_saves)
         fits = shares[False] + shares[True] / MOST_WORKERS_A_CORE <= self.world.slots
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
     def _check_claims_fit(self):
         """The claims of any group of jobs fit in the cores that workers with whole ones leave on its own machines."""
         whole, sharers = Counter(), []
-        for job in (job for job in self.jobs.values() if job.held):
+        for job in (job for job in self.jobs.values() if job.held and not job.record.only_saves):
             if job.claim is None:
                 whole.update(job.assigned)
             else:  # its leavers' machines count too, since they stay if the assignment is declined
@@ -283,6 +284,7 @@ class Judge:
                 for number in attempt.preparing:
                     job.tasks[number].vital = True
             case "enter":
+                demand(not task.only_saves, "task %d takes ranks, and has no core", order.task)
                 named = [block for block, owner in enumerate(attempt.epochs[facts["epoch"]]) if owner == order.task]
                 demand(facts["blocks"] == named, "task %d has its own idea of epoch %d", order.task, facts["epoch"])
                 task.blocks = named
@@ -335,6 +337,10 @@ class Judge:
                 self._powering_off(source)
             case "preempted":
                 self._preempted = True
+            case "assignment" if facts["only_saves"]:
+                record = self.jobs[facts["job"]].record
+                saved = record.checkpoints[-1].iteration if record.checkpoints else -1
+                demand(record.copy and record.copy.ref.iteration > saved, "%s has no copy to save", facts["job"])
             case "assignment":
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
@@ -397,7 +403,7 @@ class Judge:
         else:
             return
         tasks = [(number, task) for number, task in job.tasks.items() if task.term == old.term and task.vital]
-        excused = lost_copy or any(self._troubled(name, number, task) for number, task in tasks)
+        excused = lost_copy or old.only_saves or any(self._troubled(name, number, task) for number, task in tasks)
         # Damage excuses only the attempt that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         stopped = self._torn_down or not job.asked.isdisjoint(("suspend", "change_limits", "resume"))
@@ -428,6 +434,7 @@ class Judge:
             demand(number in job.held or number not in job.tasks, "task %d is used again", number)
             task = job.tasks.setdefault(number, Task(record.term, stored.machine, stored.role, now, founding))
             demand(task.term == record.term, "task %d outlives its attempt", number)
+            task.only_saves = record.only_saves
             task.lost, task.shares = stored.lost is not None, new.claim is not None
         for number in set(job.held).difference(new.seats):
             task = job.tasks[number]

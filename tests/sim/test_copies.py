@@ -500,3 +500,58 @@ def test_a_job_that_is_cancelled_while_it_recovers_saves_its_copy(tell):
         world.faults.crash_task(task)
     world.until(lambda: story.record.state == "cancelled", within_s=20)
     assert story.record.saved >= copy.ref.iteration
+
+
+def wait_on_one_holder(story):
+    """The job loses one of its two machines, and may have no other. Returns its copy, and the survivor."""
+    copy, (lost, survivor), world = story.await_copies(3), story.machines, story.world
+    world.records.holder.core.machines.set_limits(1, None)
+    world.faults.crash_machine(lost)
+    world.run(20)
+    assert story.record.state == "recovering" and story.record.saved < copy.ref.iteration
+    return copy, survivor
+
+
+@pytest.mark.parametrize("model", ["python", "state only", "program"])
+@pytest.mark.parametrize("then", ["nothing", "a takeover", "a crash"])
+def test_a_job_that_waits_for_machines_keeps_its_copy_through_a_drain(model, then, tell):
+    story = tell(model=model)
+    (copy, drained), world = wait_on_one_holder(story), story.world
+    world.client.ask("drain", drained)
+    world.run(3)
+    if then == "a takeover":
+        world.faults.lose_every_controller(3)
+    elif then == "a crash":
+        world.faults.crash_task()
+    world.run(147)
+    assert drained not in world.cloud.running_machines()
+    world.records.holder.core.machines.set_limits(6, None)
+    world.finish()
+    assert story.record.restore.iteration == copy.ref.iteration and story.record.rollbacks == 1
+
+
+def test_a_job_that_waits_for_machines_saves_its_copy_on_a_full_machine_that_has_notice(tell):
+    story = tell(workers=2)
+    world = story.world
+    world.client.submit(6, 100, 2, 2)
+    world.until(
+        lambda: story.record and story.record.copy and story.record.copy.ref.iteration > (story.record.saved or 99)
+    )
+    copy, (lost,) = story.record.copy, story.machines
+    world.records.holder.core.machines.set_limits(1, None)
+    world.faults.crash_machine(lost)
+    world.run(20)
+    assert story.record.saved < copy.ref.iteration
+    world.faults.preempt()
+    world.run(60)
+    assert story.record.saved == copy.ref.iteration
+    world.records.holder.core.machines.set_limits(6, None)
+    world.finish()
+
+
+def test_a_job_that_is_cancelled_while_it_waits_for_machines_saves_its_copy(tell):
+    story = tell(upload_s=2)
+    copy, _ = wait_on_one_holder(story)
+    story.world.client.ask("cancel", story.job)
+    story.world.until(lambda: story.record.state == "cancelled", within_s=30)
+    assert story.record.saved == copy.ref.iteration

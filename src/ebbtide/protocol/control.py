@@ -193,7 +193,7 @@ class Directive(Struct, frozen=True, tag=True):
     saves_soon: bool = False  # take a checkpoint at the next boundary, whatever it costs
     shares_files: bool = False  # the job has left private mode, so all its ranks must have one directory
     copies: CopyPlan = field(default_factory=CopyPlan)
-    failing: str | None = None  # the attempt is only to save its fast copy, and then to fail with this error
+    only_saves: bool = False  # the attempt runs no rank. It saves the fast copy that it begins from, and ends
 
 
 class Change(Struct, frozen=True):

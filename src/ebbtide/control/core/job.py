@@ -379,7 +379,9 @@ class Job:
     def _release_tasks(self, now: float) -> None:
         with self.outbox.containing(f"job {self.id}"):  # a faulty load must not keep the job from stopping
             self.record.late = self.lateness(now, foretell=False)
-        self.restarts.former_slots = dict(self.tasks.member_slots or self.tasks.held)
+        if not self.record.only_saves:
+            self.restarts.former_slots = dict(self.tasks.member_slots or self.tasks.held)
+        self.record.only_saves = False
         self.tasks.free_all(now)
         self.attempt = Attempt()
         self.expect_report(None)

@@ -64,6 +64,7 @@ class Copies(Struct):
 
     are_wanted: bool | None = None  # as its runtime last said, if it has
     has_new: bool = False  # one has been recorded, and `Keepers` has yet to follow it
+    saving_attempts: int = 0  # that have been made only to save the recorded one
     keepers: dict[str, str] = field(default_factory=dict)
     lasting: frozenset[str] = frozenset()
     going: frozenset[str] = frozenset()

@@ -2,6 +2,7 @@
 
 They are the machines of its workers, one more if those are too few, and any that hold its recorded copy. The allocator
 knows nothing of copies. A job replaces its copy as soon as a holder is marked to go, and the release waits for that.
+A job that waits for machines cannot, so it gets an attempt on a holder, which only saves the copy.
 
 A copy that is being made may use any keeper. So while a job makes copies, keepers are dismissed only at the moment that
 one is recorded, when the next cannot have begun.
@@ -18,6 +19,7 @@ from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Plan
 
 HOLD_S = 45.0  # policy seconds for which a release may wait. So a copy costs one more billed minute at most
+MOST_SAVING_ATTEMPTS = 3  # for one copy
 
 
 class Keepers:
@@ -42,6 +44,15 @@ class Keepers:
                 for holder in plan.release.keys() & copy.holders:
                     if (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
                         del plan.release[holder]
+
+    def saver_for(self, job: Job) -> str | None:
+        """The holder on which a job with no tasks must save its copy now, since a holder or the job is about to go."""
+        record, copy = job.record, job.work.copy
+        if not copy or job.has_tasks or not job.has_unsaved_copy or job.copies.saving_attempts >= MOST_SAVING_ATTEMPTS:
+            return None
+        holders = sorted(self._ledger.reachable.intersection(copy.holders), key=lambda one: (self._is_going(one), one))
+        will_stop = record.failing or (record.state == "suspending" and not job.stopping.is_on_request)
+        return holders[0] if holders and (will_stop or self._is_going(holders[-1])) else None
 
     def follow(self, job: Job, found: Iterable[str] = ()) -> None:
         """Tells agents whether to keep the job's copies, and the job where. `found` have just reported a keeper."""

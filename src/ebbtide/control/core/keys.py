@@ -72,6 +72,8 @@ class Keys:
             self.conclude(now, job, "refused", f"the job ended first ({job.record.state})")
         elif job.has_tasks and request.workers < (least := job.limits_within_memory.min_workers):
             self.conclude(now, job, "refused", explain_least(least))  # no machine had told its memory when it was made
+        elif job.record.only_saves:
+            return
         elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
 

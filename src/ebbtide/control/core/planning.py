@@ -223,6 +223,11 @@ class Planner:
             if job.id in waits:
                 yield
         self._keepers.spare_holders(now, plan)
+        for job in seen:
+            if holder := self._keepers.saver_for(job):
+                plan.release.pop(holder, None)
+                with self._changing(now, job):
+                    allocation.save_copy(job, now, holder)
         self._machines.carry_out(now, plan)
 
     def _is_cut(self, name: str, claim: float | None) -> bool:

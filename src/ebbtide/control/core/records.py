@@ -176,6 +176,7 @@ class JobRecord(Record):
     failing: str | None = None  # the error with which it fails, once one more attempt has saved its fast copy
     failed_restores: int = 0  # attempts in a row that could not restore their ranks
     unrestored: CheckpointRef | None = None  # a newer checkpoint that could not be restored, until the job passes it
+    only_saves: bool = False  # its attempt runs no rank, and saves its fast copy while the job waits for machines
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:

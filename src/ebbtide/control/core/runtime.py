@@ -92,7 +92,7 @@ class BlockRuntime:
             limits=record.limits,
             rebalance=job.sizing.policy.rebalances,
             save_every_s=backoff.save_every_s(record, job.context.save_every_s),
-            save_now=record.state == "suspending",
+            save_now=record.state == "suspending" or record.only_saves,
             keeps_output=job.work.keeps_later_data,
             report_every=job.context.heartbeats.jobs,
             claim=tasks.record.claim,
@@ -103,7 +103,7 @@ class BlockRuntime:
             limit_s=self._limit_s(),
             limit_from_start=record.term_began_at is None,
             copies=self._copy_plan(),
-            failing=record.failing,
+            only_saves=record.only_saves,
         )
         return dict.fromkeys(coordinators, directive)
 

@@ -13,7 +13,7 @@ from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.directory.first_makers import first_makers_in, settle
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol import peer
-from ebbtide.protocol.control import Directive, TaskOrder
+from ebbtide.protocol.control import Broken, Directive, TaskOrder
 from ebbtide.runtime.actions import Commit, Connect, CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.boundaries import Boundaries
@@ -248,6 +248,9 @@ class Coordinator:
         places = {task: reconfig.places[task] for task in layout.members}
         self._out.append(Connect(places, []))
         attempt.tell_members(peer.Prepare(0, places, [], {}, []))
+        if directive.only_saves:
+            attempt.broken = Broken("it was only to save its fast copy")
+            return
         go = peer.Go(first, 0, layout.epoch, shares_files=directive.shares_files)
         go = attempt.claim.with_priority(go, now, model, len(layout.members))
         self._out += checkpointer.start(now, go, layout, workers)
@@ -258,7 +261,6 @@ class Coordinator:
             self._begin_finishing(now)
         else:
             self._boundaries.schedule_or_hold(now, first + 1)
-        attempt.failed = directive.failing
 
     def _take_charge(self, now: float) -> None:
         self.attempt.phase = "running"

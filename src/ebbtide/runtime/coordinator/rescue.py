@@ -1,8 +1,8 @@
 """Saves the newest fast copy of an attempt whose end will stop the job, since a stopped job keeps no copy.
 
 That is a failure, an exit status other than 0, a crash during a suspension, or one after which the job may be given up.
-The workers that are left read the ranks from their keepers and store them, and the end is reported once that checkpoint
-is on offer. If anything goes wrong, the job only loses the copy.
+An attempt may also be made for this alone. The workers that are left read the ranks from their keepers and store them,
+and the end is reported once that checkpoint is on offer. If anything goes wrong, the job only loses the copy.
 """
 
 import math

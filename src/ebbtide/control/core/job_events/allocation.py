@@ -20,11 +20,13 @@ def demand(job: Job, now: float) -> Demand | None:
     record, tasks = job.record, job.tasks
     if record.state == "suspended" or record.awaits or job.room.wait or job.work.owes_search:
         return None
-    pinned = record.granted_pin if record.pin_waits and not job.has_tasks else record.pinned
+    pinned = record.granted_pin if record.pin_waits and (record.only_saves or not job.has_tasks) else record.pinned
     pinned = pinned and max(pinned, job.limits_within_memory.min_workers)
     coordinator, others, members, busy = None, [], job.restarts.former_slots, False
     stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
-    if job.has_tasks:
+    if record.only_saves:  # it goes on asking for machines, and takes them once it has saved
+        others, busy = [*tasks.machines(), *(job.work.copy.holders if job.work.copy else ())], True
+    elif job.has_tasks:
         stage = Stage.RUNNING
         members = tasks.assigned if tasks.in_flight else tasks.member_slots or tasks.held
         in_charge = tasks.record.in_charge
@@ -33,7 +35,7 @@ def demand(job: Job, now: float) -> Demand | None:
         unsteady = record.state != "running" or job.attempt.phase != "running" or job.attempt.broken is not None
         busy = unsteady or tasks.in_flight or bool(others) or now < job.sizing.retry_at
     # A job whose ranks cannot move wants what it has, so that no machine boots in vain.
-    stays = job.has_tasks and job.sizing.is_immovable and not tasks.in_flight
+    stays = stage is Stage.RUNNING and job.sizing.is_immovable and not tasks.in_flight
     # But those on a preempted machine may be able to, and their loss would cost all the job's unsaved work.
     stays = stays and not any(map(job.context.is_preempted, tasks.held))
     demand = demand_of(
@@ -43,7 +45,7 @@ def demand(job: Job, now: float) -> Demand | None:
         job.submitted.submitted_at * job.context.speed,
         None if stays else job.sizing.recommendation,
         members,
-        tasks.held,
+        {} if record.only_saves else tasks.held,
         coordinator,
         other_coordinators=others,
         busy=busy or stays,
@@ -82,6 +84,7 @@ def demand(job: Job, now: float) -> Demand | None:
 def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) -> None:
     """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
     record, had_tasks, before, claim_facts = job.record, job.has_tasks, job.size, _claim_facts(job, now)
+    record.only_saves |= bool(record.failing)
     assignment = job.tasks.assign(now, record.term, grant)
     job.log.listen_to(job.tasks.machines())
     job.outbox.note(
@@ -92,11 +95,12 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         workers=assignment.workers,
         coordinator=assignment.coordinator,
         coordinator_machine=grant.coordinator,
-        request=record.request if record.pinned == grant.size else None,
+        request=record.request if record.pinned == grant.size and not record.only_saves else None,
         reason=grant.reason,
         before=before,
         wanted=job.wanted,
         claim=grant.claim,
+        only_saves=record.only_saves,
         **claim_facts,
     )
     if record.arithmetic != grant.arithmetic:
@@ -117,7 +121,17 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
     if record.restore_copy:
         begins = f"the fast copy of iteration {record.restore_copy.ref.iteration}"
     record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
-    job.log.event(now, "start", f"attempt {record.term} begins from {begins} on {grant.size} workers")
+    what = f"only saves {begins}" if record.only_saves else f"begins from {begins} on {grant.size} workers"
+    job.log.event(now, "start", f"attempt {record.term} {what}")
+
+
+def save_copy(job: Job, now: float, holder: str) -> None:
+    """Begins an attempt whose one worker runs no rank. So it needs no free slot, and may use a machine that drains."""
+    job.record.only_saves = True
+    job.copies.saving_attempts += 1
+    grant(
+        job, now, Grant(job.id, {holder: 1}, holder, "it saves its fast copy", job.record.arithmetic, None, job.width)
+    )
 
 
 def set_claim(job: Job, now: float, claim: float | None) -> None:

@@ -120,6 +120,9 @@ def roll_back(job: Job, now: float) -> None:
         job.work.lose_copy()
         _try_again(job, now, f"its fast copy is lost: {cause}")  # this is still the same rollback
         return
+    elif record.only_saves:
+        _try_again(job, now, cause)
+        return
     else:
         _count_failure(job, now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
         if not lost:  # a stall or a broken link names no machine
@@ -238,7 +241,10 @@ def _share_files(job: Job, now: float, broken: Broken) -> None:
 
 def _try_again(job: Job, now: float, cause: str) -> None:
     record = job.record
-    job.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
+    if record.only_saves:
+        job.log.event(now, "saving", f"attempt {record.term} has ended: {cause}")
+    else:
+        job.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")
     if record.stop_cause == "preempt":  # the job that waits should not count on these cores
         stops.call_off(job, now, "the preemption is called off until it has recovered")
     if record.state == "suspending" and not stops.awaits_copy(job):

@@ -170,7 +170,7 @@ def record_copy(job: Job, offer: CopyRef) -> None:
     is_news = ref.term == job.record.term and (newest is None or ref.iteration > newest.iteration)
     is_plain = not (ref.final or ref.stopped or ref.ending or ref.before) and len(str(offer.holders)) <= _HOLDERS_CHARS
     if is_news and is_plain and _is_own(job, ref):
-        job.record.copy, job.copies.has_new = offer, True
+        job.record.copy, job.copies.has_new, job.copies.saving_attempts = offer, True, 0
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)
         job.outbox.note("copy", job=job.id, holders=offer.holders, **structs.asdict(ref))
         job.save()
