@@ -148,3 +148,12 @@ def test_a_job_at_the_quota_regains_its_size_though_one_of_its_machines_is_barre
     pool.until(lambda: job.size == 6, within_s=400)
     pool.run(600)
     assert bad not in job.machines and len(pool.inventory.machines) == 3
+
+
+def test_at_a_clouds_cap_a_barred_machine_is_exchanged_before_the_job_restarts():
+    pool, job = with_spares(0, SLOTS, quota=1)
+    bad = job.coordinator
+    for _ in range(5):
+        crash(pool, job, suspects=[bad], barred=[bad])
+        pool.until(lambda: job.size)
+    assert bad not in job.members

@@ -3,7 +3,7 @@
 import pytest
 
 from ebbtide.scheduler.plan import Stage
-from tests.scheduler.rig import Pool
+from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import pin
 
 
@@ -54,3 +54,27 @@ def test_a_job_that_cannot_recover_blocks_none_that_can(is_capped: bool, bystand
         pool.kill(machine)
     pool.until(lambda: small.size >= (1 if bystander else 4), within_s=20)
     assert large.stage is Stage.RECOVERING
+
+
+def test_machines_are_given_back_while_the_cloud_has_too_few_for_the_only_job():
+    pool = Pool(capacity=[(0, 3)])
+    pool.submit("job", 4 * SLOTS)
+    pool.run(3600)
+    assert pool.minutes < 60
+
+
+def test_a_job_that_has_given_back_its_machines_says_so_and_starts_once_the_cloud_has_more():
+    pool = Pool(capacity=[(0, 3), (1000, 4)])
+    job = pool.submit("job", 4 * SLOTS)
+    pool.run(600)
+    assert "gave back its machines" in pool.wait_of(job).reason and not pool.ledger.held
+    pool.until(lambda: job.size, 1200)
+
+
+def test_a_job_that_has_given_back_its_machines_asks_again_as_soon_as_another_ends():
+    pool = Pool(capacity=[(0, 4)])
+    pool.start("other", 2 * SLOTS)
+    job = pool.submit("job", 3 * SLOTS)
+    pool.until(lambda: pool.now > 300 and pool.ledger.held == 2, 600)
+    del pool.jobs["other"]
+    pool.until(lambda: job.size, 100)

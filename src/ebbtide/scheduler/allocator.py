@@ -29,6 +29,7 @@ from ebbtide.scheduler.provision import Need, Provisioner
 from ebbtide.scheduler.sizes import Sizes
 from ebbtide.scheduler.supply import SlowMachineReports, Supply
 from ebbtide.scheduler.tenant import Tenant
+from ebbtide.scheduler.vain_waits import VainWaits
 
 BALANCE_EVERY_S = 3.0
 SWAP_ROOM_S = 120.0  # the pool keeps room for swaps for this long after one has lacked it
@@ -45,8 +46,10 @@ class Allocator:
         self._consolidator = Consolidator(self._handoffs)
         self._provisioner = Provisioner()
         self._effort = Effort()
+        self._vain_waits = VainWaits()
         self._waits: list[Wait] = []  # of the last pass's placement
         self._balanced_at = self._lacked_room_at = -math.inf
+        self._retried: set[str] = set()  # see `Supply`
         self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
@@ -56,12 +59,12 @@ class Allocator:
         self, now: float, ledger: Ledger, demands: Sequence[Demand], only_recoveries: bool = False
     ) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
-        demands = with_few_cuts(demands)
+        demands, pausing = self._vain_waits.pause(now, with_few_cuts(demands))
         sizes = Sizes(ledger)
         match = self._matching.match(now, ledger, sizes, demands)
         freeing, stuck = self._handoffs.update(now, demands)
         slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
-        supply = Supply(now, ledger, sizes, match.jobs, slow, freeing)
+        supply = Supply(now, ledger, sizes, match.jobs, slow, freeing, self._retried)
         has = [demand.granted for demand in match.jobs]
         caps = (yield from owners_caps(match.jobs)) | match.queue.caps(match.jobs)
         allowed, gathering = within_quota(match.jobs, has, supply.quota_slots, caps)
@@ -91,6 +94,8 @@ class Allocator:
             tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
         placement = Placement(supply, occupancy, closed, tenants, match.mixed)
         may_balance = yield from placement.run(only_recoveries)
+        restarted = (t for t in tenants if t.demand.stage is Stage.RECOVERING and t.demand.barred)
+        self._retried = supply.barred & self._retried.union(*(t.workers.keys() & t.demand.barred for t in restarted))
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted
         is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)
@@ -110,6 +115,9 @@ class Allocator:
 
         _blame_caps(plan, tenants, caps, match.queue.is_handing_over)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
+        if not only_recoveries:
+            self._vain_waits.update(supply, demands, plan.waits, used)
+        plan.waits += pausing
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         plan.leaving = {*leaving, *empty}
         queued, stranded = placement.queued, placement.stranded

@@ -3,7 +3,7 @@
 import heapq
 import math
 from collections import Counter
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from functools import cached_property
 
 from ebbtide.scheduler.fit import pack
@@ -57,10 +57,17 @@ class Supply:
     """What the ledger offers to one pass: the cores that are up or on their way, and the machines to avoid."""
 
     def __init__(
-        self, now: float, ledger: Ledger, sizes: Sizes, jobs: Sequence[Demand], slow: dict[str, bool], freeing: float
+        self,
+        now: float,
+        ledger: Ledger,
+        sizes: Sizes,
+        jobs: Sequence[Demand],
+        slow: dict[str, bool],
+        freeing: float,
+        retried: Set[str],
     ):
-        """`freeing` is what handoffs under way are about to give up."""
-        self.now, self.ledger, self.freeing = now, ledger, freeing
+        """`freeing` is what handoffs are about to give up. Jobs have gone back to the barred machines in `retried`."""
+        self.now, self.ledger, self.freeing, self._retried = now, ledger, freeing, retried
         self.sizes, self.quota, self.quota_slots = sizes, ledger.settings.quota, sizes.quota_slots
         self.slots = sizes.smallest  # stands for "one machine" in rules of thumb
         self.up, self.draining = ledger.by_state[State.UP], ledger.by_state[State.DRAINING]
@@ -134,11 +141,11 @@ class Supply:
     def _barred_in_vain(self, jobs: Sequence[Demand]) -> list[str]:
         """The machines that stand empty, because a job that lacks cores has barred them.
 
-        A job with no workers tries such a machine again rather than wait for a boot, unless an own host is free.
+        A job with no workers tries such a machine once more rather than wait for a boot, unless an own host is free.
         """
-        may_wait = (d for d in jobs if d.stage is Stage.RUNNING or self._offers)
+        may_wait = (d for d in jobs if d.stage is Stage.RUNNING or self._offers or self._retried & {*d.barred})
         lacking = (d for d in may_wait if d.granted < d.cores - ROUNDING)
-        used = ({*d.held, d.coordinator, *d.other_coordinators} for d in jobs)
+        used = ({*d.held, d.stage is Stage.RUNNING and d.coordinator, *d.other_coordinators} for d in jobs)
         barred = self.barred.intersection(machine for d in lacking for machine in d.barred)
         return sorted(barred and barred.difference(*used))
 
