@@ -14,7 +14,7 @@ from click.testing import CliRunner
 from msgspec import structs
 
 from ebbtide.cli.cluster import up
-from ebbtide.cloud.hosts import messages, roster, survey
+from ebbtide.cloud.hosts import choice, messages, roster, survey
 from ebbtide.cloud.provider import choice_of
 from ebbtide.cloud.slurm import guest
 from ebbtide.cloud.slurm.commands import Commands
@@ -87,19 +87,6 @@ async def test_a_node_that_is_the_controllers_host_offers_an_address_that_others
         assert await guest._own_address([f"{controller}:7000"], Commands(str(tmp_path))) == address
 
 
-def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing_and_no_shared_folder(tmp_path):
-    traced, folders = (
-        structs.replace(survey.measure(1, None, False), mode="plain"),
-        {"stores.checkpoints": str(tmp_path)},
-    )
-    assert "mount it" in survey.obstacle(traced, folders)
-    (tmp_path / MARKS).mkdir()
-    assert not survey.obstacle(traced, folders)
-    untraced = structs.replace(traced, mode="untraced")
-    assert "need `stores.shared`" in survey.obstacle(untraced, folders)
-    assert not survey.obstacle(untraced, folders | {"stores.shared": str(tmp_path)})
-
-
 async def test_a_machine_counts_as_booted_after_the_folder_has_changed(tmp_path):
     spec = structs.replace(slurm_with(tmp_path), folder=str(tmp_path / "second"))
     for name in "first", "second":
@@ -146,3 +133,20 @@ def test_up_says_when_the_rosters_address_has_changed(tmp_path, monkeypatch, por
     said = CliRunner().invoke(up, ["-C", str(tmp_path)], catch_exceptions=False).output
     assert "The cluster is up" in said
     assert ("join.json" in said) == (port != 7001)
+
+
+def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing_and_no_shared_folder(tmp_path):
+    folders = {"stores.checkpoints": str(tmp_path)}
+    assert "mount it" in survey.missing_folder(folders)
+    (tmp_path / MARKS).mkdir()
+    assert not survey.missing_folder(folders)
+
+    def entry(mode, folders):
+        traits = structs.replace(survey.measure(1, None, False), mode=mode)
+        report = messages.Report(mode, "", 0, traits, offer=mode, is_confined=survey.is_confined(traits, folders))
+        return messages.Entry(report, 0.0, True)
+
+    traced, untraced = both = [entry(mode, folders) for mode in ("plain", "untraced")]
+    assert "need `stores.shared`" in choice.obstacle(untraced.report, both) and list(choice.offers(both)) == ["plain"]
+    assert not choice.offers([messages.Entry(traced.report, 3600.0, False), untraced]) and choice.offers([untraced])
+    assert len(choice.offers([traced, entry("untraced", folders | {"stores.shared": str(tmp_path)})])) == 2

@@ -8,6 +8,7 @@ from functools import partial
 
 from ebbtide.base import linux
 from ebbtide.directory.errors import Unmounted
+from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
 from ebbtide.fabric.port import Waiting
 from ebbtide.job.process.position import Position
 from ebbtide.launcher import interface
@@ -73,6 +74,9 @@ class ProcessRanks:
             case interface.Conclude(iteration):
                 ends = [resident.then(partial(resident.conclude, iteration)) for resident in residents.values()]
                 run(self._conclude(iteration, ends))
+            case interface.Open(machines=machines) if self._settings.is_confined and len({*machines.values()}) > 1:
+                why = f"ranks on {self._settings.machine} cannot be traced, and so must share their files with the rest"
+                self._background.emit(interface.Failed(f"{why}, {NO_SHARED_FOLDER}"))
             case interface.Open():
                 self._background.emit(interface.Opened(order.placement, self._placements.open(order)))
                 if self._placements.is_repeated(order):  # a checkpoint is planned, as for a suspension

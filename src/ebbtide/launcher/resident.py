@@ -201,7 +201,8 @@ class Resident:
         setup, cwd = await self._set_up(None)
         settings = self._household.settings
         if why := why_no_python(settings.spec):
-            self._emit(interface.Failed(why))
+            is_absent = settings.spec.python and not os.access(settings.spec.python.path, os.X_OK)  # perhaps only here
+            self._emit(interface.Crashed(why, "job", unreached=self.rank) if is_absent else interface.Failed(why))
             raise asyncio.CancelledError
         if self._files and setup.temporary:
             await asyncio.to_thread(self._files.make_temporary)

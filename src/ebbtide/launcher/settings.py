@@ -44,3 +44,4 @@ class Settings:
     read_streamed_input: Callable[[int], bytes | None]  # see `store/streamed_input.py`; called on a thread
     open_input: Callable[[ReadInput], Opened]  # called on a thread
     has_inputs: bool = False
+    is_confined: bool = False  # the job's directory is on this machine's disk, and no other machine's ranks can use it

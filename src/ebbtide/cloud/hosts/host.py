@@ -84,7 +84,7 @@ class Host:
         self._addresses: dict[str, str] = {}  # this host's own, on its way to each roster
         self._incarnation, self._serials = secrets.token_hex(8), itertools.count()
         self._offer = self._draw_id()
-        self._lack = survey.obstacle(traits, invitation.folders)
+        self._lack = survey.missing_folder(invitation.folders)
         self._machines: deque[_Held] = deque(maxlen=MACHINES_REMEMBERED)
         self._running: _Held | None = None
         self._links: set[_Link] = set()
@@ -156,6 +156,7 @@ class Host:
             leaving=self.is_leaving,
             obstacle=self._obstacle,
             answers=link.answers,
+            is_confined=survey.is_confined(self._traits, self._invitation.folders),
         )
 
     @property
@@ -205,7 +206,7 @@ class Host:
     async def _watch_folders(self) -> None:
         while True:
             await asyncio.sleep(m.REPORT_EVERY_S)
-            missing = await asyncio.to_thread(survey.obstacle, self._traits, self._invitation.folders)  # NFS may hang
+            missing = await asyncio.to_thread(survey.missing_folder, self._invitation.folders)  # NFS may hang
             if missing != self._lack:
                 log.warning("%s", f"this host takes no work, since {missing}" if missing else "its folders are there")
                 self._lack = missing

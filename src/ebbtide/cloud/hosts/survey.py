@@ -60,11 +60,9 @@ def missing_folder(folders: Mapping[str, str]) -> str:
     return ""
 
 
-def obstacle(traits: Traits, folders: Mapping[str, str]) -> str:
-    """What keeps this host from running any job. It may block on a network file system."""
-    if traits.mode == Mode.UNTRACED.value and "stores.shared" not in folders:
-        return "its ranks cannot be traced, and such ranks need `stores.shared`, which the cluster file does not set"
-    return missing_folder(folders)
+def is_confined(traits: Traits, folders: Mapping[str, str]) -> bool:
+    """Whether a job with ranks on this host can have none on another."""
+    return traits.mode == Mode.UNTRACED.value and "stores.shared" not in folders
 
 
 def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> Iterator[str]:

@@ -72,12 +72,13 @@ class Hosts:
         if (entry := self._entries.get(name)) is None:
             return HostView(name, "silent", cordon)
         report, traits = entry.report, entry.report.traits
+        obstacle = choice.obstacle(report, self._entries.values())
         return HostView(
             name,
-            _state(entry),
+            _state(entry, obstacle),
             cordon,
             machine=report.running.id if report.running else None,
-            obstacle=choice.obstacle(report) or None,
+            obstacle=obstacle or None,
             address=report.address,
             slots=traits.slots,
             memory_bytes=traits.memory_bytes,
@@ -88,7 +89,7 @@ class Hosts:
         )
 
 
-def _state(entry: Entry) -> HostState:
+def _state(entry: Entry, obstacle: str) -> HostState:
     report = entry.report
     if report.leaving and not report.running:
         return "left"
@@ -96,4 +97,4 @@ def _state(entry: Entry) -> HostState:
         return "silent"
     if report.running:
         return "leaving" if report.leaving else "held"
-    return "unfit" if choice.obstacle(report) else "free"
+    return "unfit" if obstacle else "free"

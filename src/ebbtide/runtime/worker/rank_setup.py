@@ -7,6 +7,7 @@ from collections.abc import Callable
 
 from ebbtide.base.history import History
 from ebbtide.directory.job_directory import JobDirectory, Site
+from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.shipped import MIRRORED_AT, SHIPPED_AT
 from ebbtide.job import packages
 from ebbtide.job.environment import rank_environment
@@ -55,6 +56,7 @@ def make_ranks(context: TaskContext, history: History, on_event: Callable[[Event
         retry=store.retry,
         read_streamed_input=lambda offset: read_from(blobs, order.job, offset),
         open_input=lambda request: inputs.find(request.path, request.names, request.dataset),
+        is_confined=not (is_traced or launch.shared),
         has_inputs=bool(inputs.by_name),
     )
     return ProcessRanks(settings, on_event)
@@ -77,7 +79,7 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         attempt=context.order.term,
         code=context.code,
         scratch=context.scratch,
-        shared=launch.shared,
+        shared=launch.shared or (None if is_traced else SharedFolder(str(context.scratch.parent))),
         mode="shared" if (launch.spec.program and launch.shared) or not is_traced else "private",
         start=start or os.path.dirname(launch.spec.entry) or ".",
         shipped_at=MIRRORED_AT if start else SHIPPED_AT,
