@@ -11,7 +11,7 @@ The first leader converts the store.
 **Fix.** `down` first looks at the store's format, which writes nothing, and leaves an older store alone. The settings' format would not do,
 since `serve` upgrades the records and keeps the old settings.
 
-**Cost.** Over such records `down` trusts the cloud's listing, as 0.4.0 did.
+**Cost.** Over such records `down` knows no ids, and watches the cloud's listing for 75 s. It [can miss a machine that is listed later](p1-machines-billed-past-two-minutes.md).
 
 **Test.** `test_down_with_no_controller_leaves_the_records_as_the_earlier_release_can_open_them`, and
 `test_another_format_is_told_without_converting_it`.

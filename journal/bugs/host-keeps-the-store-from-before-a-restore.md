@@ -1,10 +1,18 @@
 # After a restore, a host saves into the folder that was moved away
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). The operator moved `stores.checkpoints` aside and copied a backup into its place, while a host had the old folder bind-mounted.
 A job was shown as saved and completed, but its result lay in the old folder.
 
 **Cause.** Both folders have the deployment's mark, and the leader records a checkpoint without looking for it.
 
-No fix has been tried. Each leader could write a nonce in the store, which a machine must see before it takes work. `tests/known_issues/test_saved_work.py` shows the cause.
+**Fix.** A new deployment records its folder's device and inode, and the time of its mark. In any other folder, and in that of an upgraded cluster, the leader records or adopts a checkpoint
+only once it sees all its objects (`job_events/offers.py`). After 75 s the attempt breaks with that cause, and the job goes to other hosts.
+
+A nonce that each leader writes, and that machines must see, was rejected: it misses an attempt that runs on through the restore.
+
+**Cost.** In such a folder each save takes a listing, and is recorded one report later, which is about a second. A folder that is exchanged under a running leader is noticed only within 5 s;
+the manual's restore stops the cluster first.
+
+**Test.** `tests/control/test_copied_store.py`. On two joined hosts, one with the old folder bind-mounted, a job rolled back once and completed on the other with its result.

@@ -1,6 +1,6 @@
 # One `list` on an incomplete store lost every archived job
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models): with the checkpoints still being copied back, and with a web page at the S3 endpoint.
 
@@ -19,4 +19,5 @@ Ids that users chose now stay until `max_keys` needs their room, at one small re
 We first meant to keep the old root too, but the jobs' own
 objects hold all that it does.
 
-**Still open.** While jobs are missing, a used id that `max_keys` has pushed out makes its job a second time. `tests/known_issues/test_remainders.py` shows it.
+An id that `max_keys` had pushed out still ran again. The records now say whether every chosen id is remembered, which does not hold after that, an upgrade or an accepted loss.
+If not, every id that a user chose is refused while jobs are missing. Submissions without one go on.

@@ -20,4 +20,5 @@ followed. `logs` waits for that commit.
 **Later.** A crash could still lose a minute of lines that nobody had read. [The whole log](../whole-log.md) is now stored. Where a crash on a full
 disk loses lines of the controller's own copy, the log marks the gap. The same file tests both.
 
-**Still open.** Those lines are marked, but they are lost. `tests/known_issues/test_remainders.py` shows it.
+**Still open.** Those lines are marked, but they are lost. `tests/known_issues/test_remainders.py` shows it. With both stores on one disk, as after a plain `up`, there is no fix:
+the lines could only take the reserve, which lets the operator delete jobs. A checkpoint store on another disk could take them. That has not been built.

@@ -11,6 +11,6 @@ Status: partly fixed
 **Fix.** Such a job now [stores its result](owed-saves-and-handovers-never-come.md) without images.
 
 **What remains.** It still runs unsaved, and is not queued with the figures. Queuing a lone job by its expected size was tried and undone: a job whose checkpoints do fit then never saved, in a fault test.
-That size is only an estimate.
+That size is only an estimate, and no lower bound, since equal and empty pages are stored once. And a job whose result fits now completes rightly, which a queue would keep it from.
 
 **Test.** `tests/known_issues/test_small_store.py`.

@@ -9,12 +9,12 @@ Status: partly fixed
 **Fix.** An own host is `unfit` if its checkpoint folder lacks the store's mark, or if it has no tracing and the cluster no shared folder. A `noexec` scratch folder ends only the attempt, and `join` warns of it.
 A Slurm node that reaches the controller by a name for loopback offers the address that leads to the other nodes.
 
+An untraced machine with no shared folder now keeps a job's directory on its own disk, and a job that spans it and another fails by name. So such an own host is `unfit` only beside one that allows tracing.
+A host that lacks a job's Python ends only the attempt, so a job whose Python is nowhere fails after `max_rollbacks` tries. At a cloud's cap a job goes back to a barred machine once, and then waits for it to be exchanged.
+
 **Still open.**
 
-- No job runs on an untraced machine without `stores.shared`, and one of Slurm's or EC2's still fails it. A folder on each machine would lose files in silence once a job spans two.
-- A job may span hosts of two processor classes or modes.
-- A host that lacks a program's Python fails the job.
-- Slurm is not told which nodes have failed, and may hand the same one out again.
-- At a cloud's cap, a job that stalls goes back to a machine that it has barred, until its pauses are long enough for that one to be released.
+- A job may span hosts of two processor classes or modes. Putting those in the arithmetic fingerprint would strand saved jobs, and refuse fixed jobs that run rightly today.
+- Slurm is not told which nodes have failed, and may hand the same one out again. `--exclude` would need a check that the request can still be met.
 
-**Test.** `tests/cloud/test_connectors.py` and `tests/control/test_bad_hosts.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.
+**Test.** `tests/cloud/test_connectors.py`, `tests/control/test_bad_hosts.py` and `tests/scheduler/test_bad_machines.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.

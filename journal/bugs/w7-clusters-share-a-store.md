@@ -1,6 +1,6 @@
 # Clusters that shared a folder took each other's jobs
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models): with two clusters on one folder, and with a new cluster after `down --erase`.
 
@@ -15,5 +15,6 @@ Status: partly fixed
 Jobs that 0.4.0 or earlier archived name no owner, so the first leader stores a list of those that its catalogue has.
 `test_a_lost_catalogue_is_rebuilt_without_the_jobs_of_another_old_cluster_in_the_same_store` shows it.
 
-**Left.** A cluster whose catalogue is lost already when it is upgraded takes all such jobs.
-No fix was tried. `tests/known_issues/test_saved_work.py` shows it.
+A cluster whose catalogue was lost before the upgrade has no such list, and took all such jobs. It now takes them all only if they are exactly as many as it misses.
+Otherwise it takes those whose submissions its records still name, and warns of the rest. `--accept-loss` takes the store as it is.
+The tests of old clusters in `tests/control/test_lost_catalogue.py` show this.

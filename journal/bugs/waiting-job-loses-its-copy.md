@@ -1,6 +1,6 @@
 # A drain or a notice drops the fast copy of a job that waits for machines
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,7 +8,13 @@ Status: open
 
 **Cause.** Only an attempt replaces or saves a copy, and a job that waits has none. A release waits 45 s for that at most.
 
-**What a fix needs.** An attempt that only saves, with one worker, on the machine that is going. The allocator places nothing on such a machine, and grants no fewer workers than the job's least.
-No fix has been tried.
+**Fix.** Such a job gets an attempt that only saves (`Keepers.saver_for`). Its one worker starts no rank: it reads the ranks from their keepers, one at a time, and stores them.
+So it needs no free slot, and may run on a machine that drains or is full. The job goes on asking for machines meanwhile. The same happens when a waiting job is cancelled, reaches a limit,
+is shut down or is given up. A copy gets three such attempts, of three minutes each.
 
-**Test.** `tests/known_issues/test_fast_copies.py`.
+Restoring the ranks on fewer workers than the job's least was rejected, since they may not fit in memory.
+
+**Cost.** Machines that come during the upload wait for its end.
+
+**Test.** The last three tests of `tests/sim/test_copies.py`, and
+`tests/faults/test_fast_copies.py::test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained`.

@@ -250,10 +250,15 @@ def test_a_cluster_cannot_leave_a_region_that_has_its_machines(ec2, tmp_path):  
     ids = asyncio.run(launch())
     with pytest.raises(ConfigError, match=f"cloud.ec2.region.*{ids[0]}"):
         configured("eu-west-1")
+    ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
+    with pytest.raises(ConfigError, match=r"cannot be asked.*change `region` in .*deployment\.json"):
+        configured("eu-west-1")
     assert cluster.provider.region == ec2.spec().region
     ec2.client.terminate_instances(InstanceIds=ids)
     assert configured("eu-west-1").provider.region == "eu-west-1"
     ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
+    record = tmp_path / "deployment.json"
+    record.write_text(record.read_text().replace("eu-west-1", "eu-west-2"))
     assert configured("eu-west-2").provider.region == "eu-west-2"
 
 

@@ -8,7 +8,8 @@ import pytest
 
 from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, ClusterError, ConfigError, attach, configure, deployment
-from tests.conftest import run_command
+from ebbtide.cluster.services import stop_all
+from tests.conftest import eventually, run_command
 
 
 def configured(directory, **settings):
@@ -116,3 +117,25 @@ def test_erasing_removes_its_part_of_the_shared_folder_and_names_a_members_own_v
     said = run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path).stdout
     assert f"{tmp_path / 'volume'} is still there" in said
     assert [path.name for path in shared.iterdir()] == ["another"]
+
+
+@pytest.mark.parametrize("store", ["checkpoints", "checkpoints/theirs"])
+def test_erasing_leaves_the_results_that_an_old_cluster_keeps_in_the_directory(store, tmp_path):
+    cluster = configured(tmp_path / "cluster")
+    (result := cluster.directory / store / "jobs/of-another/output/result").parent.mkdir(parents=True)
+    result.touch()
+    said = run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path)
+    assert result.exists() and "jobs/of-another" in said.stdout
+    assert configured(cluster.directory).name != cluster.name and result.exists()
+
+
+def test_erasing_takes_the_clusters_own_jobs_whether_archived_or_only_on_record(start_cluster, tmp_path):
+    cluster = start_cluster(cloud={"boot_s": [3000, 3000]})
+    (project := tmp_path / "project").mkdir()
+    with cluster.client() as client:
+        archived, _ = (client.run(["true"], 1, directory=project).id for _ in range(2))
+        client.cancel(archived)
+    eventually(lambda: list(cluster.directory.glob("checkpoints/jobs/*/ended-*")), 60)
+    stop_all(cluster.services("controller"))
+    cluster.down(erase=True)
+    assert not (cluster.directory / "checkpoints").exists()

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import random
+from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock
 
@@ -11,7 +12,9 @@ from msgspec import structs
 
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.launcher import interface, resident
+from ebbtide.launcher.ranks import ProcessRanks
 from ebbtide.protocol.control import Broken
+from ebbtide.runtime.worker import rank_setup
 from tests.control.standins import StandInAgent
 from tests.control.test_own_hosts import Rack
 from tests.control.test_queue import ask, runs
@@ -102,7 +105,7 @@ async def events_of_a_start(monkeypatch, tmp_path, flags=0, why_no_python=None):
     monkeypatch.setattr(resident, "command_for", MagicMock())
     monkeypatch.setattr(resident.Rank, "start", AsyncMock(side_effect=PermissionError(13, "Permission denied")))
     rank = MagicMock(_set_up=AsyncMock(return_value=(None, "")), _files=None, _emit=(events := []).append)
-    rank._household.settings.scratch = tmp_path
+    rank._household.settings.scratch, rank._household.settings.spec.python.path = tmp_path, tmp_path / "python"
     with pytest.raises(asyncio.CancelledError):
         await resident.Resident.start(rank, None)
     return [type(event) for event in events]
@@ -126,3 +129,31 @@ def test_at_the_cap_a_job_leaves_a_host_on_which_it_stalls():
     job = rack.submit(2, least=2)
     rack.until(lambda: rack.saves_on_sound_hosts(job) or rack.status(job).term > 5, 600)
     assert rack.saves_on_sound_hosts(job)
+
+
+def test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed():
+    rack = Faulty("stalls", "abc", a=1, b=1, c=1)
+    job = rack.submit(2, least=2)
+    rack.until(lambda: rack.status(job).state == "failed" or rack.status(job).term > 60, 10_000)
+    assert not rack.status(job).saved and "without progress" in rack.status(job).error
+    rack.bad.clear()
+    ask(rack, "resume", job)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 600)
+
+
+def test_an_untraced_host_needs_no_shared_folder():
+    launch = SimpleNamespace(spec=SimpleNamespace(program=None, entry="job.py:Job"), shared=None)
+    context = SimpleNamespace(launch=launch, order=SimpleNamespace(job="j", term=1), code=Path(), scratch=Path())
+    site = rank_setup._site(context, is_traced=False)
+    assert site.mode != "shared" or site.shared
+
+
+async def test_a_host_that_lacks_a_programs_python_ends_only_the_attempt(monkeypatch, tmp_path):
+    assert interface.Failed not in await events_of_a_start(monkeypatch, tmp_path, why_no_python="it is not there")
+
+
+@pytest.mark.parametrize(("machines", "answer"), [("aa", interface.Opened), ("ab", interface.Failed)])
+def test_ranks_whose_directory_is_on_their_own_machine_never_run_beside_anothers(machines, answer):
+    worker = MagicMock(_settings=SimpleNamespace(is_confined=True, machine="a"))
+    ProcessRanks.order(worker, interface.Open(1, [0, 1], dict(enumerate(machines))))
+    assert [type(call.args[0]) for call in worker._background.emit.call_args_list] == [answer]

@@ -9,6 +9,7 @@ from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.store_requests import Failed, RebuildArchive, UpdateArchive
+from ebbtide.control.shell.stopped_jobs import StoppedJobs
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine
 from tests.control.test_archive import archive, delete, ended, listed, objects
@@ -174,3 +175,79 @@ def test_the_submission_id_of_an_old_job_that_is_missing_from_the_store_makes_no
     with pytest.raises(ConflictError, match="has made a job before"), world.restoring(job):
         world.submit_uploaded("nightly")
     assert job not in world.core.jobs
+
+
+def test_the_submission_id_of_a_missing_job_makes_no_second_job_after_max_keys_more():
+    world, jobs = World(max_keys=10), []
+    for key in "nightly", *(f"other-{number}" for number in range(12)):
+        world.commands.cancel(world.now, world.key(), job := world.submit_uploaded(key))
+        archive(world, job)
+        jobs.append(job)
+    world.core.keys.expire(world.now)
+    take_away(world, objects(world, jobs[0]))
+    lose_catalogue(world)
+    world.take_over()
+    world.until(lambda: world.core.archiver.warning)
+    with pytest.raises(ConflictError, match="may have made a job before"), world.restoring(jobs[0]):
+        world.submit_uploaded("nightly")
+    assert jobs[0] not in world.core.jobs and world.submit_uploaded("0123456789ab" * 2) in world.core.jobs
+
+
+@pytest.mark.parametrize("verb", ["suspend", "cancel"])
+def test_a_job_that_has_saved_since_it_was_stopped_with_nothing_is_named_and_not_begun_again(verb, world):
+    job = world.core.jobs[world.submit_uploaded("job")]
+    getattr(world.commands, verb)(world.now, world.key(), job.id)
+    Catalogue(world.blobs).store_stopped(world.core.archiver.as_stopped(world.now, job))
+    world.commands.resume(world.now, world.key(), job.id)
+    world.blobs.put(f"jobs/{job.full_id}/state/000000000150-{job.record.term}-a", [b"manifest"])
+    world.store = {}
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(1)
+    assert listed(world) == [] and job.full_id in world.core.archiver.warning
+
+
+async def test_a_suspended_job_comes_back_without_the_dependency_that_was_met(world):
+    first, stopped = world.core.jobs[world.start()], StoppedJobs(world.core, Catalogue(world.blobs), lambda: world.now)
+    job = world.commands.submissions.submit(world.now, "second", first.spec, "sum", after=[first])
+    world.blobs.put(job.code_key, [b"code"])
+    world.commands.suspend(world.now, world.key(), job.id)
+    for ends_at in None, 5:
+        world.coordinator(first.id).ends_at = ends_at
+        world.run(ends_at or 1)
+        await stopped.store(with_ended=True)
+    assert first.ended
+    world.store = {}
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(1)
+    world.take_over()
+    assert world.status(job.id).state == "suspended"
+
+
+def test_an_old_cluster_that_had_lost_its_catalogue_takes_no_jobs_of_another():
+    ours, theirs = World(), World()
+    theirs.key()  # so that the jobs' ids differ
+    for world in ours, theirs:
+        archive(world, ended(world))
+    own = listed(ours)
+    ours.store[OWNER] = records.encode(OwnerRecord("upgraded", ("",)))
+    ours.take_over()
+    ours.blobs.objects |= theirs.blobs.objects
+    lose_catalogue(ours)
+    assert listed(ours) == own
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_old_jobs_whose_keys_have_expired_are_taken_only_if_they_are_as_many_as_were_listed(is_shared):
+    ours, theirs = World(), World()
+    theirs.key()
+    for world in ours, theirs:
+        archive(world, ended(world))
+    own = listed(ours)
+    ours.store = {key: value for key, value in ours.store.items() if not key.startswith("keys/")}
+    ours.store[OWNER] = records.encode(OwnerRecord("upgraded", ("",)))
+    ours.take_over()
+    ours.blobs.objects |= theirs.blobs.objects if is_shared else {}
+    lose_catalogue(ours)
+    assert (listed(ours), bool(ours.core.archiver.warning)) == ([] if is_shared else own, is_shared)

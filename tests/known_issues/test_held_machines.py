@@ -6,15 +6,9 @@ import pytest
 
 from ebbtide.launcher.interface import Activity
 from ebbtide.runtime.worker.core import Worker
-from tests.scheduler.rig import SLOTS, Pool
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a part of a request is kept until the rest comes")
-def test_machines_are_given_back_while_the_cloud_has_too_few_for_the_only_job():
-    pool = Pool(capacity=[(0, 3)])
-    pool.submit("job", 4 * SLOTS)
-    pool.run(3600)
-    assert pool.minutes < 60
+from tests.control.world import World
+from tests.known_issues.shown import Shown, expect
+from tests.scheduler.test_fit import FILLER, Preempting
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any processor time outside MPI passes for progress")
@@ -26,3 +20,23 @@ def test_a_program_that_only_naps_or_spins_for_ten_minutes_is_not_taken_to_make_
         worker._has_progressed = False
         Worker._read_activity(worker)
     assert not worker._has_progressed
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="only a try shows that ranks cannot move")
+def test_no_machine_is_bought_for_a_job_whose_ranks_cannot_move():
+    job = (world := World()).start(4)
+    world.coordinator(job).decline = "a rank cannot leave its machine"
+    world.scale(job, 8)
+    world.until(lambda: world.coordinator(job).declined)
+    expect(len(world.cloud.ever) == 1, "a machine has booted in vain")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="a wide worker is not counted on to move")
+def test_a_job_preempts_others_though_a_wide_worker_must_move_for_it_too():
+    pool = Preempting(2)
+    for machine in pool.machines():
+        pool.put(f"ordinary-{machine}", {machine: 1}, width=2)
+        pool.put(f"filler-{machine}", {machine: 2}, turn=FILLER)
+    wide = pool.submit("wide", 1, width=4)
+    pool.run(600)
+    expect(wide.size, f"it still waits, and has preempted {pool.preempted}")

@@ -1,18 +1,8 @@
 """What fixes of the controller, the cloud and a job's saves have left open."""
 
-import asyncio
-from contextlib import suppress
-
-import msgspec
 import pytest
 
-from ebbtide.base.tomlfile import ConfigError, from_table
-from ebbtide.cluster import ClusterConfig, configure
-from ebbtide.control.core.requests.refusals import ConflictError
-from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
-from tests.control.test_archive import archive
 from tests.control.test_logs import send
-from tests.control.test_lost_catalogue import lose_catalogue, objects, take_away
 from tests.control.world import World
 from tests.directory.rig import Job
 from tests.known_issues.shown import Shown, expect
@@ -22,41 +12,6 @@ from tests.sim.test_copies import tell  # noqa: F401
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
-
-
-@known("a region that cannot be asked may be a typing error")
-def test_a_cluster_cannot_leave_its_machines_in_a_region_that_does_not_answer(ec2, tmp_path):  # noqa: F811
-    def configured(region):
-        cloud = {"kind": "ec2", "ec2": msgspec.structs.asdict(ec2.spec(region=region)), "host": "a.invalid"}
-        hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
-        table = {"directory": str(tmp_path), "replicated": True, "controllers": hosts, "stores": hosts, "cloud": cloud}
-        return configure(from_table(table, ClusterConfig))
-
-    async def launch(cluster):
-        async with opened(ec2.spec(), cluster.name) as provider:
-            assert await provider.launch("t", 1, BOOTSTRAP)
-
-    asyncio.run(launch(configured(region := ec2.spec().region)))
-    ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
-    with suppress(ConfigError):
-        expect(configured("eu-west-1").provider.region == region, "the machine is left in the old region")
-
-
-@known("only the key shows that the missing job was made")
-def test_the_submission_id_of_a_missing_job_makes_no_second_job_after_max_keys_more():
-    world = World(max_keys=10)
-    for key in "nightly", *(f"other-{number}" for number in range(12)):
-        world.commands.cancel(world.now, world.key(), job := world.submit_uploaded(key))
-        archive(world, job)
-        if key == "nightly":
-            first = job
-    world.core.keys.expire(world.now)
-    take_away(world, objects(world, first))
-    lose_catalogue(world)
-    world.until(lambda: world.core.archiver.warning)
-    with suppress(ConflictError), world.restoring(first):
-        world.submit_uploaded("nightly")
-    expect(first not in world.core.jobs, "it runs a second time")
 
 
 @known("whole logs would use up the disk's reserve")

@@ -143,6 +143,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
     Jobs and results are there again after `ebbtide up`, and `ebbtide resume --all` continues the jobs.
     """
     from ebbtide.cluster import deployment
+    from ebbtide.cluster.other_users import other_users
     from ebbtide.cluster.shutdown import LEADER_S
 
     directory = find_cluster(place)
@@ -156,7 +157,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         return click.echo(f"Erased what was left in {directory}.")
     cluster = _attach(place)
     outside = deployment.stored_elsewhere(cluster.deployment) if erase else []
-    others = deployment.other_users(cluster.directory, cluster.deployment) if erase else []
+    others = other_users(cluster.directory, cluster.name) if erase else []
     stopped: list[str] = []
     with Bar("Stopping") as bar:
         if now and any(service.running for service in cluster.services()):

@@ -18,9 +18,10 @@ from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
 from ebbtide.cluster.errors import ClusterError
+from ebbtide.cluster.other_users import other_users
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import SETTINGS, list_services
-from ebbtide.store import disk, marks
+from ebbtide.store import disk
 from ebbtide.store.servers.plan import planned_hosts
 
 SPREAD_FIRST_PORT = 7400
@@ -137,12 +138,16 @@ def _check_place(old: Deployment, new: ClusterConfig) -> None:
         finally:
             await provider.close()
 
-    with contextlib.suppress(CloudError):  # or a mistyped region could never be corrected
-        if machines := asyncio.run(held()):
-            raise ConfigError(
-                f"`cloud.{new.cloud.kind}.{key}` cannot change while {getattr(was, key)} has machines of this cluster, "
-                f"such as {machines[0]}; run `ebbtide down` first"
-            )
+    refusal = f"`cloud.{new.cloud.kind}.{key}` cannot change while {getattr(was, key)}"
+    try:
+        machines = asyncio.run(held())
+    except CloudError as error:
+        raise ConfigError(
+            f"{refusal} cannot be asked for this cluster's machines ({error}). "
+            f"If it has none, as after a typing error, change `{key}` in {old.directory / RECORD} too"
+        ) from None
+    if machines:
+        raise ConfigError(f"{refusal} has machines of this cluster, such as {machines[0]}; run `ebbtide down` first")
 
 
 def erase_command(directory: Path | str) -> str:
@@ -166,7 +171,7 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
     stores, directory = deployment.config.stores, deployment.directory
     places = [str(path.resolve()) for name in OURS if (path := directory / name).is_symlink()]
-    if other_users(directory, deployment):
+    if other_users(directory, deployment.name):
         places.append(str(directory / CHECKPOINTS))
     if stores.s3:
         places.append(f"the bucket {stores.s3.bucket}")
@@ -191,13 +196,6 @@ def _shared_part(deployment: Deployment | None) -> Path | None:
     return Path(shared, deployment.name) if deployment and (shared := deployment.config.stores.shared) else None
 
 
-def other_users(directory: Path, deployment: Deployment | None) -> list[str]:
-    """The other deployments that keep their checkpoints in this directory's folder."""
-    folder = directory / CHECKPOINTS
-    names = set() if folder.is_symlink() else marks.owners_below(folder)
-    return sorted(names - {deployment.name} if deployment else names)
-
-
 def erase(directory: Path) -> None:
     """Leaves whatever else the user keeps in the directory. It can be repeated if it is cut short."""
     if not is_unfinished(directory):
@@ -209,12 +207,14 @@ def erase(directory: Path) -> None:
 
 
 def _remove_ours(directory: Path) -> None:
-    is_shared = bool(other_users(directory, deployment := read_deployment(directory, UNFINISHED)))
+    deployment = read_deployment(directory, UNFINISHED)
     try:
         if shared := _shared_part(deployment):
             _remove(shared)
+        if not other_users(directory, deployment.name if deployment else None):
+            _remove(directory / CHECKPOINTS)  # first, since the records show whose its jobs are
         for name in OURS:
-            if not (is_shared and name == CHECKPOINTS):
+            if name != CHECKPOINTS:
                 _remove(directory / name)
     except OSError as error:
         raise ClusterError(

@@ -34,12 +34,13 @@ def perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]
 
 def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool]) -> requests.Outcome:
     match request:
-        case Adopt(job, term, after):
+        case Adopt(job, term, after, must_be_whole):
             try:
                 blobs.keys(f"jobs/{job}/probe/")
             except BlobsError as error:
                 return requests.Failed(str(error), is_down=True)
-            return markers.adopt(blobs, job, term, after)
+            found = markers.adopt(blobs, job, term, after)
+            return None if found and must_be_whole and not is_all_there(blobs, found, only_lengths=True) else found
         case Discard(job, upload, key):
             delete_bundle(blobs, key)
             CheckpointStore(blobs, job, origin_folder(upload)).erase()
@@ -48,6 +49,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             blobs.delete([key])
         case requests.FindCheckpoint(_, ref):
             return ref if is_all_there(blobs, ref) else None
+        case requests.FindOffer(_, ref):
+            return ref if is_all_there(blobs, ref, only_lengths=True) else None
         case requests.FindCode(_, key, checksum):
             try:
                 check_bundle(blobs, key, checksum)
@@ -78,9 +81,9 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
                 if not still_leads():  # a successor may have erased these jobs, and would never see the new objects
                     raise BlobsError("this controller may no longer lead")
                 return requests.Updated(record, added, frozenset(filter(None, (job.unread_log for job in jobs))))
-        case requests.RebuildArchive(record, hidden, owners):
+        case requests.RebuildArchive(record, hidden, owners, submitted):
             with undoing_writes(blobs) as writing:
-                record, suspended = Catalogue(writing).rebuild(record, hidden, owners)
+                record, suspended = Catalogue(writing).rebuild(record, hidden, owners, submitted)
                 return requests.Updated(record, [], suspended=suspended)
         case requests.CollectPages(root):
             Catalogue(blobs).collect(root)

@@ -132,7 +132,7 @@ class CheckpointReader:
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
 
 
-def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
+def is_all_there(blobs: Blobs, ref: CheckpointRef, only_lengths: bool = False) -> bool:
     """Whether the checkpoint's pieces and files are intact. They are read only once all have their full lengths."""
     with suppress(DamagedError):
         manifest = (reader := CheckpointReader(blobs)).manifest(ref)
@@ -142,7 +142,8 @@ def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
         images = reader.read([extent for extent in manifest.extents if extent.kind == "image"])
         spans += {span for image in images for span in decode_index(image.data).spans}
         if _have_full_lengths(blobs, plain := [extent for extent in manifest.extents if not extent.span], spans):
-            deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
+            if not only_lengths:
+                deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
             return True
     return False
 

@@ -8,6 +8,7 @@ size/<bytes>-<job>            no value: an index by stored size
 """
 
 import re
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
 
@@ -25,6 +26,7 @@ from ebbtide.store.tree import Root, Row, Tree
 
 _NAMED = 1000  # unlisted jobs at most, so that the record fits one write
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
+_OF_ATTEMPT = re.compile(r"jobs/([^/]+)/state/\d+-(\d+)-")
 _STOPPED = re.compile(r"jobs/[^/]+/stopped-\d+-\d+-\d+")  # the attempt, the leader term and its serial number
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 _decode_spending = msgspec.msgpack.Decoder(Spending).decode
@@ -128,8 +130,14 @@ class Catalogue:
                 keys = {original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
             write_document(self._blobs, _inherited_key(owner), keys)
 
+    def claims_of(self, owner: str) -> dict[str, bool]:
+        """By full id, whether each job is this owner's, as far as the store itself says."""
+        keys = {_folder_of(key): original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
+        claims = dict.fromkeys(map(_folder_of, self._inherited([owner]) or ()), True)
+        return claims | {job.entry.full_id: job.owner == owner for job in self._readable(keys.values()) if job.owner}
+
     def rebuild(
-        self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str]
+        self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str], submitted: Collection[str] = ()
     ) -> tuple[ArchiveRecord, list[StoredJob]]:
         """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`.
 
@@ -140,6 +148,16 @@ class Catalogue:
         ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
         lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
         keys, inherited = sorted(lacking, key=_write_order), self._inherited(owners)
+        if inherited is None and "" in owners and any(owners) and not record.accepts_loss:
+            inherited = self._shown_to_be_inherited(keys, owners, submitted, record.missing)
+
+        last_run = dict(sorted((found[1], int(found[2])) for found in map(_OF_ATTEMPT.match, stored) if found))
+
+        def is_out_of_date(job: StoredJob) -> bool:
+            """Whether it has been resumed since, and this document names no checkpoint that the store still has."""
+            was, ran = _record_of(job), last_run.get(job.entry.full_id, 0)
+            has_run = ran > was.term if was.state in ENDED else ran >= was.term or bool(was.checkpoints)
+            return has_run and was.state != "completed" and stored.isdisjoint(ref.key for ref in was.checkpoints[-1:])
 
         def is_ours(job: StoredJob) -> bool:
             return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
@@ -157,10 +175,12 @@ class Catalogue:
                     continue  # a deposed leader wrote it, after the job had been deleted
                 elif (attempt := _record_of(job).term) < attempts.get(entry.full_id, 0):
                     continue  # leaders are numbered afresh after a loss, so a key's numbers alone may mislead
+                elif is_out_of_date(job):
+                    continue
                 elif entry.summary.state in ENDED:
                     entries[entry.id], attempts[entry.full_id] = entry, attempt
                     suspended.pop(entry.id, None)
-                elif record.accepts_loss and stored.issuperset(_newest_manifest(job)):  # or else it has run on since
+                elif record.accepts_loss:
                     suspended[entry.id], attempts[entry.full_id] = job, attempt
                     entries.pop(entry.id, None)
             record = self.update(record, list(entries.values()), ())
@@ -169,6 +189,15 @@ class Catalogue:
         missing = max(0, record.missing - (record.totals.jobs - listed))
         record = structs.replace(record, missing=missing, accepts_loss=False, unlisted=tuple(sorted(unlisted)[:_NAMED]))
         return record, [job for id, job in suspended.items() if not self._entry(record.root, id)]
+
+    def _shown_to_be_inherited(
+        self, keys: Iterable[str], owners: Collection[str], submitted: Collection[str], missing: int
+    ) -> set[str]:
+        """All the jobs if they are as many as are missing, and else each sole job of an id that was `submitted`."""
+        found = {job.entry.key: job.entry.full_id for job in self._readable(keys) if job.owner in owners}
+        ids = Counter(map(plain_id, set(found.values())))
+        ours = {id for id, count in ids.items() if count == 1 and (len(ids) == missing or id in submitted)}
+        return {key for key, job in found.items() if plain_id(job) in ours}
 
     def _inherited(self, owners: Collection[str]) -> set[str] | None:
         """What `note_inherited` stored, if anything."""
@@ -203,10 +232,6 @@ def is_archived_job(key: str) -> bool:
 
 def _record_of(job: StoredJob) -> records.JobRecord:
     return records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
-
-
-def _newest_manifest(job: StoredJob) -> list[str]:
-    return [ref.key for ref in _record_of(job).checkpoints[-1:]]
 
 
 def _rows_of(entry: Entry) -> dict[str, bytes]:

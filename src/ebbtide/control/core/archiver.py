@@ -38,6 +38,7 @@ from ebbtide.control.core import records as stored
 from ebbtide.control.core.callers import OPERATOR, Caller
 from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.storage import Storage
@@ -51,7 +52,7 @@ from ebbtide.control.core.store_requests import (
     UpdateArchive,
     Updated,
 )
-from ebbtide.protocol.api import JobSummary
+from ebbtide.protocol.api import JobSummary, job_id
 from ebbtide.store.tree import Root
 
 LINGER_S = 5.0  # the wait after a job ends, for its last log lines to arrive and its processes to exit
@@ -109,6 +110,8 @@ class Archiver:
         self._damaged = self.record.accepts_loss
         self._search_at, self._search_every_s = -math.inf, _SEARCH_EVERY_S[0]
         self._owner = loaded.one(OWNER, OwnerRecord)
+        keys = loaded.folder("keys", stored.KeyRecord) if "" in self._owner.earlier else {}
+        self._submitted = frozenset(job_id(key) for key, record in keys.items() if record.action == SUBMIT)
         self._collected = Root("")
         self._to_collect: tuple[Root, float] | None = None
 
@@ -272,7 +275,7 @@ class Archiver:
         self._search_at = now + self._search_every_s
         self._search_every_s = min(2 * self._search_every_s, _SEARCH_EVERY_S[1])
         owners = frozenset([self._owner.deployment, *self._owner.earlier])
-        self._in_flight = RebuildArchive(record, self.view().hidden.union(erasing), owners)
+        self._in_flight = RebuildArchive(record, self.view().hidden.union(erasing), owners, self._submitted)
         self._outbox.request(self._in_flight)
 
     def _swept(self, now: float, full_id: str, kept_bytes: int) -> None:

@@ -3,7 +3,7 @@
 Only the job's own crashes fail it soon. After trouble with machines, the network or a store, the job waits a little
 longer before each new attempt, and saves sooner in it, so that it makes progress between the faults. But each attempt
 may buy machines, so a job that they say they cannot start waits twice as long each time, and fails in the end.
-The counts are kept in the job's record.
+So does one that they keep breaking before it gets any further. The counts are kept in the job's record.
 """
 
 from collections.abc import Iterable, Sequence
@@ -26,6 +26,7 @@ DELAY_STEP_S = 0.5
 LONGEST_DELAY_S = 60.0
 PROMPT_STARTS = 3
 MOST_FAILED_STARTS = 12  # the pauses between them add up to 8.5 minutes
+MOST_BREAKDOWNS = 40  # the pauses between them add up to 5 minutes
 RESTORE_TRIES = 3  # of one checkpoint or fast copy, before the job turns to the next
 MOST_FAILED_RESTORES = 2 * RESTORE_TRIES  # of its checkpoints. The pauses between them add up to a minute
 _SAVE_SOONER = 4  # each further broken attempt divides the time to the next checkpoint by this
@@ -50,7 +51,7 @@ def count_progress(record: JobRecord, iteration: int, is_program: bool) -> None:
 
 def reset(record: JobRecord) -> None:
     record.setbacks, record.fruitless, record.kills, record.fruitless_s = 0, 0, 0, 0.0
-    record.failed_starts = record.failed_restores = 0
+    record.failed_starts = record.failed_restores = record.breakdowns = 0
 
 
 def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
@@ -63,6 +64,8 @@ def reason_to_give_up(record: JobRecord, max_rollbacks: int) -> str | None:
         return f"gave up after {record.failed_starts} attempts in a row could not start"
     if record.failed_restores >= MOST_FAILED_RESTORES:
         return f"gave up after {record.failed_restores} attempts in a row could not restore its ranks"
+    if record.breakdowns >= MOST_BREAKDOWNS:
+        return f"gave up after machines or their links broke {record.breakdowns} attempts without progress"
     return None
 
 

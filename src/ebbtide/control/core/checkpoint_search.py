@@ -2,6 +2,7 @@
 
 import math
 
+from ebbtide.control.core.job_parts import Store
 from ebbtide.control.core.outbox import Adopt, Outbox
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.job.spec import CheckpointRef
@@ -30,8 +31,8 @@ class ReportDates:
 class CheckpointSearch:
     """One job's search of the checkpoint store, which is skipped while the coordinator's reports are up to date."""
 
-    def __init__(self, job: str, outbox: Outbox) -> None:
-        self._job = job
+    def __init__(self, job: str, outbox: Outbox, store: Store) -> None:
+        self._job, self._store = job, store
         self._outbox = outbox
         self._current_until = -math.inf
         self._request: Adopt | None = None
@@ -69,7 +70,7 @@ class CheckpointSearch:
     def may_end_attempt(self, now: float, attempt: int, newest: CheckpointRef | None) -> bool:
         """Starts a search if one is needed, and is false until it is over. `newest` is the newest recorded one."""
         if self._request is None and not self.is_current(now):
-            self._request = Adopt(self._job, attempt, newest)
+            self._request = Adopt(self._job, attempt, newest, self._store.has_twin)
             self._began_at = self._store_up_since = now
             self._outbox.request(self._request)
         return not self.is_under_way

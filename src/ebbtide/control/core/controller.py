@@ -37,7 +37,7 @@ from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heart
 from ebbtide.control.core.given_up import GivenUpSearch
 from ebbtide.control.core.hosts import Hosts
 from ebbtide.control.core.job import Job, JobContext
-from ebbtide.control.core.job_events import recovery, reports, stops
+from ebbtide.control.core.job_events import offers, recovery, reports, stops
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.control.core.keepers import Keepers
 from ebbtide.control.core.keys import Keys
@@ -104,7 +104,7 @@ class Controller:
         self.ledger = ledger = self.machines.ledger
         self.sizes = MachineSizes(ledger, hosts)
         self.ages = ages = Ages(outbox, cluster, now, loaded.one(CLOCK, stored.ClockRecord).at)
-        self.keys = Keys(outbox, tuning, ages, loaded.folder("keys", stored.KeyRecord))
+        self.keys = Keys(outbox, tuning, ages, cluster, loaded.folder("keys", stored.KeyRecord))
         self.users = Users(outbox, stem, loaded.folder("users", stored.UserRecord))
         specs = loaded.folder("specs", stored.SpecRecord)
         claimed = {submitted.upload for submitted in specs.values()}
@@ -248,6 +248,9 @@ class Controller:
                     if isinstance(outcome, CheckpointRef) and (job := self.active.get(request.job)):
                         recovery.found_again(job, now, outcome)
                         self.follow_up(now, job)
+                case store_requests.FindOffer() if job := _by_full_id(self.active, request.job):
+                    offers.sought(job, now, request, outcome)
+                    self.follow_up(now, job)
                 case store_requests.FindCode():
                     self._given_up.done(now)
                     if not failed and (job := self.active.get(request.job)):
@@ -260,6 +263,8 @@ class Controller:
                     self.retention.erasures.done(now, request, outcome)
                     self.retention.late_writes.erasures.done(now, request, outcome)
                 case store_requests.UpdateArchive() | store_requests.RebuildArchive() | store_requests.CollectPages():
+                    if self.archiver.record.accepts_loss:  # jobs come back, and their keys do not
+                        self.keys.set_complete(False)
                     self.archiver.done(now, request, outcome)
                     for suspended in outcome.suspended if isinstance(outcome, store_requests.Updated) else ():
                         if suspended.entry.id not in self.jobs:
@@ -275,9 +280,9 @@ class Controller:
             if job.ended and job.readers.held_until(job.record.keep_from) > now:
                 self.archiver.keep(job, now)
 
-    def store_arrived(self, at: float) -> None:
+    def store_arrived(self, at: float, has_twin: bool = False) -> None:
         """The checkpoint store was made, or copied to its present place, at this time. Infinite while not known."""
-        self._context.store.arrived_at = at
+        self._context.store.arrived_at, self._context.store.has_twin = at, has_twin
         for job in self.active.values():
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)

@@ -87,7 +87,7 @@ class Job:
             self.full_id, record.term, tasks, context.outbox, context.agents, context.sizes, context.period_of
         )
         self.sizing = Sizing(self.spec)
-        self.search = CheckpointSearch(self.full_id, context.outbox)
+        self.search = CheckpointSearch(self.full_id, context.outbox, context.store)
         self.attempt, self.restarts, self.room, self.copies = Attempt(), Restarts(), Room(), Copies()
         self.place: Place | None = None  # in the queue, as of the last pass
         self._run_s_before_attempt = tasks.run_s

@@ -4,6 +4,7 @@ from msgspec import Struct, field
 
 from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.control.core.backoff import Suspects
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import Broken, Phase
 
 
@@ -22,6 +23,9 @@ class Attempt(Struct):
     broken: Broken | None = None  # once set, the attempt is rolled back as soon as its roll call ends
     crash: str | None = None  # the stack of the first crash, which is too long for the tasks' record
     was_refused: bool = False  # a machine that is up has said that it cannot run one of the tasks
+    is_offer_sought: bool = False  # see `job_events.offers`
+    found_offer: CheckpointRef | None = None
+    offer_missing_since: float | None = None
 
     @property
     def is_store_full(self) -> bool:
@@ -48,6 +52,7 @@ class Store(Struct):
     """What is known of the checkpoint store itself. All jobs share this."""
 
     arrived_at: float = 0.0  # see `Controller.store_arrived`
+    has_twin: bool = False  # it may be a copy of a folder which some hosts still have in its place
 
 
 class Room(Struct):

@@ -14,7 +14,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import steering
 from ebbtide.control.core.needs import explain_least
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.records import KeyRecord
+from ebbtide.control.core.records import CLUSTER, ClusterRecord, KeyRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import JobStatus, JobSummary, ScaleStatus, plain_key
 
@@ -28,8 +28,10 @@ _EXPIRED_A_TICK = 100
 class Keys:
     """Remembers each request's key and outcome, so that a repeated request takes effect at most once."""
 
-    def __init__(self, outbox: Outbox, tuning: Tuning, ages: Ages, records: dict[str, KeyRecord]) -> None:
-        self._ages = ages
+    def __init__(
+        self, outbox: Outbox, tuning: Tuning, ages: Ages, cluster: ClusterRecord, records: dict[str, KeyRecord]
+    ) -> None:
+        self._ages, self._cluster = ages, cluster
         self._outbox = outbox
         self._tuning = tuning
         self.known = dict(sorted(records.items(), key=lambda item: item[1].at))
@@ -42,6 +44,15 @@ class Keys:
     def has_made_job(self, key: str) -> bool:
         """Known even if the job is missing from the archive."""
         return self.known[key].action == SUBMIT if key in self.known else key in self._submitted
+
+    def may_be_forgotten(self, key: str) -> bool:
+        """Whether it may have made a job all the same. Earlier releases, and `max_keys`, have dropped such keys."""
+        return not (self._cluster.has_all_keys or _DRAWN.match(plain_key(key)))
+
+    def set_complete(self, is_complete: bool) -> None:
+        if is_complete != self._cluster.has_all_keys:
+            self._cluster.has_all_keys = is_complete
+            self._outbox.write(CLUSTER, CLUSTER, self._cluster)
 
     def add(self, key: str, record: KeyRecord, group: str | None = None, about: Job | None = None) -> None:
         """`group` is the write group of the request's effect, if it has one."""
@@ -104,6 +115,7 @@ class Keys:
             islice(self._submitted, max(len(self._submitted) + len(self.known) - self._tuning.max_keys, 0))
         ):
             self._submitted.pop(key)
+            self.set_complete(False)
             if key not in self.known:
                 self._outbox.write_last(f"keys/{key}", None)
         for _ in range(min(_EXPIRED_A_TICK, len(self.known))):
@@ -113,9 +125,10 @@ class Keys:
             del self.known[key]
             if record.scale and record.scale.state == "queued":
                 record.at, self.known[key] = now, record
-            elif record.action == SUBMIT and kept_s == KEPT_S and not _DRAWN.fullmatch(plain_key(key)):
+            elif (is_chosen := record.action == SUBMIT and not _DRAWN.fullmatch(plain_key(key))) and kept_s == KEPT_S:
                 self._submitted[key] = None
             else:
+                self.set_complete(self._cluster.has_all_keys and not is_chosen)
                 self._outbox.write_last(f"keys/{key}", None)
 
 

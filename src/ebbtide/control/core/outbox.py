@@ -40,6 +40,7 @@ class Adopt(StoreRequest, frozen=True):
     job: str
     term: int
     after: CheckpointRef | None
+    must_be_whole: bool = False  # see `job_events.offers`
 
 
 class Batch(Struct):

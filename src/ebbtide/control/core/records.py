@@ -177,6 +177,7 @@ class JobRecord(Record):
     failed_restores: int = 0  # attempts in a row that could not restore their ranks
     unrestored: CheckpointRef | None = None  # a newer checkpoint that could not be restored, until the job passes it
     only_saves: bool = False  # its attempt runs no rank, and saves its fast copy while the job waits for machines
+    breakdowns: int = 0  # attempts since it last made progress that machines broke, though none of them was lost
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:
@@ -323,6 +324,7 @@ class ClusterRecord(Record):
     deleted_bytes: dict[int, int] = {}  # by Unix time: checkpoints whose space the store has yet to free
     gaps: list[tuple[float, float]] = []  # the start and length of each long time with no leader
     ages_from: float = 0.0  # when a leader last found no clock on record, and so could not know the earlier gaps
+    has_all_keys: bool = False  # `Keys` owns this: it has every key that a user has chosen for an existing job
 
 
 class CordonRecord(Record):

@@ -10,10 +10,12 @@ runtime that needs others must add them to `protocol.control`.
 
 from typing import Protocol
 
+from msgspec import structs
+
 from ebbtide.control.core import backoff
 from ebbtide.control.core.checkpoint_search import ReportDates
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.job_events import loads, recovery, reports
+from ebbtide.control.core.job_events import loads, offers, recovery, reports
 from ebbtide.control.core.job_log import RESIZES_A_PAGE
 from ebbtide.control.core.tasks import Membership
 from ebbtide.protocol.control import Broken, CopyPlan, Directive, JobReport, LaunchSpec, Phase
@@ -119,6 +121,8 @@ class BlockRuntime:
         self._serials[report.task] = report.serial
         # Successors have higher numbers, so a lower one is a predecessor's report that was late.
         in_charge = report.phase not in ("waiting", "succeeded") and report.task >= job.tasks.record.in_charge
+        if report.offer and offers.is_unconfirmed(job, now, report.offer):
+            report = structs.replace(report, offer=None, failed=None, has_newer=True)
         made_at = self._dates.setdefault(report.task, ReportDates()).date(now, report.made_at)
         job.search.heard(made_at, job.context.heartbeats.job_interval_s, report.has_newer if in_charge else None)
         if in_charge:

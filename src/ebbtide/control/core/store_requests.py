@@ -39,6 +39,13 @@ class FindCheckpoint(StoreRequest, frozen=True):
     ref: CheckpointRef
 
 
+class FindOffer(StoreRequest, frozen=True):
+    """Outcome: `ref` if the store lists every object of this checkpoint, which is not recorded yet. Otherwise None."""
+
+    job: str
+    ref: CheckpointRef
+
+
 class FindCode(StoreRequest, frozen=True):
     """Outcome: None once the bundle is no longer missing. A job that then finds it damaged fails."""
 
@@ -95,6 +102,7 @@ class RebuildArchive(StoreRequest, frozen=True):
     record: ArchiveRecord
     hidden: frozenset[str]
     owners: frozenset[str]
+    submitted: frozenset[str] = frozenset()  # ids that an earlier release is known to have given out here
 
 
 class Updated(Struct, frozen=True):

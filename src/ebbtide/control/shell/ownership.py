@@ -7,6 +7,7 @@ store that is empty, unmounted or another cluster's is waited for, and is never 
 import asyncio
 import logging
 import math
+import os
 from collections.abc import Mapping
 from itertools import islice
 
@@ -19,7 +20,7 @@ from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.health import Health
 from ebbtide.store import marks
-from ebbtide.store.blobs import Blobs, BlobsError, MissingBlobError, UnmarkedError
+from ebbtide.store.blobs import Blobs, BlobsError, DirectorySpec, MissingBlobError, UnmarkedError
 from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError
 
 _CHECK_EVERY_S = 5.0
@@ -74,7 +75,7 @@ class Ownership:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
         knows_its_jobs = not self.accept_loss
-        core.store_arrived(math.inf)
+        core.store_arrived(math.inf, has_twin := isinstance(spec, DirectorySpec))
         while True:
             pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
             try:
@@ -89,7 +90,13 @@ class Ownership:
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
                 marked_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
-                core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at)
+                if isinstance(spec, DirectorySpec):  # a file system's snapshot keeps all but the device
+                    status = await asyncio.to_thread(os.stat, spec.path)
+                    folder = f"{status.st_dev} {status.st_ino} {marked_at}"
+                    if knows_its_jobs and not (self._owner.marked or self._owner.earlier):
+                        self._owner = structs.replace(self._owner, first_folder=folder)
+                    has_twin = folder != self._owner.first_folder
+                core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at, has_twin)
                 if not self._owner.marked:
                     if self._owner.earlier == ("",):
                         root = core.archiver.record.root if knows_its_jobs else None
@@ -98,7 +105,7 @@ class Ownership:
                     await leadership.commit({OWNER: stored.encode(self._owner)})
             except UnmarkedError as error:
                 self._health.warn("mark", f"{error}. Is it mounted? {_WAY_OUT}")
-                core.store_arrived(math.inf)
+                core.store_arrived(math.inf, has_twin)
                 pause_s = max(pause_s, 1.0)
             except (BlobsError, MissingBlobError, OSError):  # whoever needs the store reports the outage
                 pass

@@ -49,4 +49,4 @@ class StoppedJobs:
 
 
 def _version(job: Job) -> object:
-    return job.record.term, job.record.state, job.record.limits, dict(job.shared_with)
+    return job.record.term, job.record.state, job.record.limits, job.record.awaits, dict(job.shared_with)

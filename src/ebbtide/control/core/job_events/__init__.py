@@ -2,6 +2,7 @@
 
     allocation   its demand, and the allocator's grants and refusals
     reports      its runtime's members, progress and checkpoints
+    offers       the checkpoints that the leader must see for itself
     loads        its measured load, and the policy that reads it
     recovery     lost tasks, broken attempts and rollbacks
     stops        suspending, cancelling and resuming, and the limits on time and cost

@@ -124,7 +124,8 @@ def roll_back(job: Job, now: float) -> None:
         _try_again(job, now, cause)
         return
     else:
-        _count_failure(job, now, backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
+        _count_failure(job, now, blame := backoff.most_to_blame((task.blame for _, task in lost), broken.blame))
+        record.breakdowns += blame == "machine" and all(map(job.context.detector.trusts, job.tasks.machines()))
         if not lost:  # a stall or a broken link names no machine
             _suspect(job, job.tasks.machines())
             if broken.blame == "machine" and not broken.unrestored and record.setbacks >= backoff.SUSPECT_AFTER:
@@ -260,6 +261,7 @@ def _count_failure(job: Job, now: float, blame: Blame) -> None:
     record = job.record
     if record.iteration > record.furthest:
         record.furthest, record.fruitless, record.kills, record.fruitless_s = record.iteration, 0, 0, 0.0
+        record.breakdowns = 0
     elif blame == "job":
         record.fruitless_s += job.attempt_s(now)
     if job.spec.program and blame == "job":

@@ -124,9 +124,9 @@ def record_checkpoint(
     If the job `runs_on` beyond this checkpoint, a stop waits for the next, if that can come in time.
     """
     record = job.record
-    if not (_is_own(job, ref) and job.work.is_news(ref)):
+    if not (is_own(job, ref) and job.work.is_news(ref)):
         return
-    if (before := ref.before) and not before.final and _is_own(job, before) and job.work.is_news(before):
+    if (before := ref.before) and not before.final and is_own(job, before) and job.work.is_news(before):
         _add_checkpoint(job, now, _bounded(before))
     ref = _bounded(ref)
     if ref.final and record.term_began_at is not None and running_s is not None:
@@ -169,14 +169,14 @@ def record_copy(job: Job, offer: CopyRef) -> None:
     ref, newest = offer.ref, job.work.newest
     is_news = ref.term == job.record.term and (newest is None or ref.iteration > newest.iteration)
     is_plain = not (ref.final or ref.stopped or ref.ending or ref.before) and len(str(offer.holders)) <= _HOLDERS_CHARS
-    if is_news and is_plain and _is_own(job, ref):
+    if is_news and is_plain and is_own(job, ref):
         job.record.copy, job.copies.has_new, job.copies.saving_attempts = offer, True, 0
         backoff.count_progress(job.record, ref.iteration, job.spec.program is not None)
         job.outbox.note("copy", job=job.id, holders=offer.holders, **structs.asdict(ref))
         job.save()
 
 
-def _is_own(job: Job, ref: CheckpointRef) -> bool:
+def is_own(job: Job, ref: CheckpointRef) -> bool:
     """The runtime runs its user's code, so it may neither point at another job's data nor swell the record."""
     is_small = len(ref.key + ref.checksum) <= TEXT_CHARS
     return ref.key.startswith(f"jobs/{job.full_id}/") and is_small and ref.size_bytes >= 0

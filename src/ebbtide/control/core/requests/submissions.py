@@ -53,10 +53,9 @@ class Submissions:
             raise key_reused(key, other.action)
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
-        if core.keys.has_made_job(key) and core.archiver.record.missing:
-            raise ConflictError(
-                f"the key {key!r} has made a job before, which may be among the {core.archiver.warning}"
-            )
+        if core.archiver.record.missing and (core.keys.has_made_job(key) or core.keys.may_be_forgotten(key)):
+            made = f"{'has' if core.keys.has_made_job(key) else 'may have'} made a job before"
+            raise ConflictError(f"the key {key!r} {made}, which may be among the {core.archiver.warning}")
         check_spec(spec)
         check_variables_and_packages(environment)
         self._check_fits(spec)
@@ -108,6 +107,8 @@ class Submissions:
             submitted.owner, submitted.environment = self._intake.caller.name, environment
             submitted.after = _as_one(after_as_given)
             core.machines.reopen()
+            if not (core.jobs or core.archiver.record.root.generation or core.archiver.record.accepts_loss):
+                core.keys.set_complete(True)
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "", awaits)
             core.keys.reserve(now, key, job)
             core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.full_id, origin=origin)
