@@ -6,7 +6,7 @@ Status: partly fixed
 
 | How it showed | Cause | Fix |
 | --- | --- | --- |
-| `--from` set a `dataclass(slots=True)` back to its defaults, and completed with 13.026 for 8.784. It dropped attributes of `block` too. | Only `vars(job)` was watched. | So are slots, and the block. |
+| `--from` set a `dataclass(slots=True)` back to its defaults, and completed with 13.026 for 8.784. It dropped attributes of `block` too. | Only `vars(job)` was watched. | So are slots, the block, and the precision and rounding of `decimal`. |
 | `check` passed unseeded numbers and a false `state_only` whose effects went to a file. | Files gave at most a warning, and none if two plain runs differed too. | Files are compared in every run. If plain runs differ, two more run with all generators seeded, and the check fails if those agree. |
 | `check` passed an input that a cluster would not get. | Its blocks could open any file. | They get only the inputs that the trial build made. |
 | `check` ignored a job file's `python`. | The key was not passed on. | The command repeats itself in that Python. |

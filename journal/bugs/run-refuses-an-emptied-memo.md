@@ -1,6 +1,6 @@
 # `ebbtide.run` refuses an object whose own pickling empties a public memo
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who tried the fix of [run-drops-globals-seeds-and-maps](run-drops-globals-seeds-and-maps.md).
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A rank checks that each of the user's objects has arrived with its public attributes. Nothing tells a memo from a setting, whose loss would give a wrong answer.
 
-**To avoid it,** begin the memo's name with an underscore.
+**Fix.** A public dict of plain values that arrives empty is filled again. That is right for a memo and for settings alike.
 
-**Test.** `tests/known_issues/test_run.py`.
+**Test.** `tests/job/test_callers_changes.py`.

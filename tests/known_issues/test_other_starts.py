@@ -8,7 +8,7 @@ from ebbtide.local.check_job import check
 from tests.conftest import eventually
 
 JOB = """
-import decimal, gzip, time, ebbtide
+import gzip, time, numpy, ebbtide
 class Job(ebbtide.Job):
     blocks = 1
     def __init__(self, last=0): self.last = last
@@ -16,7 +16,7 @@ class Job(ebbtide.Job):
     def step(self, block, state):
         {}
         return block.iteration >= self.last
-    def result(self, block, state): return decimal.getcontext().prec
+    def result(self, block, state): return getattr(numpy, "tally", 0)
 """
 
 
@@ -32,9 +32,10 @@ def job_that(tmp_path):
 @pytest.mark.xfail(reason="a package's variables are not watched", raises=AssertionError, strict=True)
 def test_from_names_what_the_other_job_has_kept_in_a_package(shared_cluster, job_that):
     with shared_cluster.client() as client:
-        first = client.wait(client.submit(job := job_that("decimal.getcontext().prec += 1"), workers=1).id, 100)
+        job = job_that("numpy.tally = getattr(numpy, 'tally', 0) + 1")
+        first = client.wait(client.submit(job, workers=1).id, 100)
         second = client.wait(client.submit(job, {"last": 1}, workers=1, from_job=first.id).id, 100)
-        assert second.state == "failed" or client.result(second.id) == 30
+        assert second.state == "failed" or client.result(second.id) == 2
 
 
 @pytest.mark.xfail(reason="a library's buffer is saved only as memory", raises=AssertionError, strict=True)

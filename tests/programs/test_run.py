@@ -15,7 +15,7 @@ from subprocess import DEVNULL, PIPE
 import pytest
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.client import RefusedError
+from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
 from tests.conftest import eventually, quick_cluster
 from tests.launcher.rig import BIN
@@ -275,8 +275,12 @@ def test_output_that_cannot_be_written_is_no_success(start):
     assert process.returncode == os.EX_IOERR and b"No space left" in err
 
 
-def test_a_limit_ends_the_command_with_what_is_saved(start, job, case):
-    out, err = (process := start(f"echo ready | tee so_far; {WAIT}", "--max-time", "3s")).communicate(None, PATIENCE_S)
+def test_a_limit_ends_the_command_with_what_is_saved(start, client, job, case):
+    process = start(f"echo ready > so_far; echo ready; {WAIT}", "--max-time", "1h")
+    until_printed(client, job, "ready")  # a job's time includes its start, which a busy host draws out
+    assert client.job(job).spec.limits.max_time_s == 3600
+    client.set_limits(job, max_time_s=3)
+    out, err = process.communicate(None, PATIENCE_S)
     assert (process.returncode, out, (case / "so_far").read_text()) == (os.EX_TEMPFAIL, b"ready\n", "ready\n")
     assert f"ebbtide resume {job}".encode() in err
 
@@ -328,3 +332,23 @@ def test_a_resume_while_the_output_is_being_read_does_not_change_the_files(start
     eventually(lambda: client.job(job).term > 1, PATIENCE_S)
     assert b"has been resumed" in process.communicate(timeout=PATIENCE_S)[1]
     assert (process.returncode, (case / "report").read_text()) == (3, "gave up\n")
+
+
+def test_a_program_is_not_sent_to_a_cluster_that_would_misplace_its_files(client, case, monkeypatch):
+    def as_an_older_cluster(method, path, *rest):
+        reply = request(method, path, *rest)
+        return re.sub(rb'"link_version":\d+', b'"link_version":1', reply)
+
+    request, jobs = client._transport.request, len(client.jobs())
+    monkeypatch.setattr(client._transport, "request", as_an_older_cluster)
+    with pytest.raises(ClientError, match="older release"):
+        client.run(["true"], 1, directory=case)
+    assert len(client.jobs()) == jobs
+
+
+@pytest.mark.parametrize("status", [500, 507, 520])
+def test_a_proxys_own_error_is_retried(client, monkeypatch, status):
+    once, replies = client._transport._once, [(status, b"<html>")]
+    monkeypatch.setattr(client._transport, "_once", lambda *request: replies.pop() if replies else once(*request))
+    client.jobs()
+    assert not replies

@@ -33,7 +33,7 @@ SILENT_WAIT_S = 10.0  # a request waits for longer than this only while its cont
 
 LARGE_BODY_BYTES = 256 << 10
 _LEAST_MOVED_BYTES = 4096
-_PASSING_AT_A_PROXY = (408, 429, 502, 503, 504)
+_PASSING_AT_A_PROXY = (408, 429, *range(500, 600))
 _CUT_SHORT = "its reply was cut short"
 _WITHOUT_CA_PEM = "the client file has no `ca_pem`, and this host's list of authorities, or SSL_CERT_FILE,"
 

@@ -4,6 +4,7 @@ It compares fingerprints with those taken after the constructor and `cache`. Wha
 No such check is complete, and this one must not grow to try: see journal/starting-from-a-state.md.
 """
 
+import decimal
 import os
 import random
 import sys
@@ -45,6 +46,7 @@ class Variables:
             "block.cache": self._block.cache,
             "the generator of `random`": hash(random.getstate()),
             "the generator of `numpy.random`": np.random.get_state(legacy=False),
+            "the context of `decimal`": (decimal.getcontext().prec, decimal.getcontext().rounding),
             "os.environ": repr(sorted(os.environb.items())),
         }
         mapped = {line.split(maxsplit=5)[-1] for line in Path("/proc/self/maps").read_text().splitlines()}
