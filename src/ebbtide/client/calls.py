@@ -34,7 +34,7 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 ERASE_S = 20.0  # for which `delete` waits until a job's space is free
-LAYOUT_VERSION = 8  # a cluster with a lower `link_version` drops `Program.start` and `JobSpec.import_folders`
+OLDEST_CLUSTER = 8  # a cluster with a lower `link_version` drops `Program.start` and `JobSpec.import_folders`
 
 log = logging.getLogger(__name__)
 
@@ -267,7 +267,7 @@ class Client(DataCalls):
         from ebbtide.client.upload import as_packed_by_0_2, uploaded
 
         has_new_layout = submission.spec.program or submission.spec.import_folders
-        if has_new_layout and self._get("/health", api.Health).link_version < LAYOUT_VERSION:
+        if has_new_layout and self._get("/health", api.Health).link_version < OLDEST_CLUSTER:
             raise ClientError("the cluster runs an older release, which would misplace this job's files; upgrade it")
         remarks = [*submission.environment.remarks, *self._compare_packages(submission.environment.packages)]
         key, wait_s = _checked_key(submission_id), 0.0 if submission.from_job is None else api.COPY_S
