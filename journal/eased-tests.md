@@ -14,6 +14,7 @@ All trials ran on four cores of an overloaded host. "Read" means that the verdic
 | A store with room for two checkpoints was tried only with `state_only`. | Less strict. A case with images has the same margin, and passes. |
 | The audit believed an attempt that reported its fast copy lost. | Less strict. Where an injector ran, it demands faults on two holders, or a pause or a cut since the copy was made. |
 | Four tests of leavers' files, and two mutants, went with the code that they tested. | A leaver no longer stores files, so there is no upload to delay: they travel with each rank. A test shrinks a job that has saved nothing, and catches the new `leaver-loses-files`. |
+| The campaign did not read programs' saved work in mid-run. | Less strict. It now compares their saved lines and files with `mpiexec`'s, and demands that saved rows stay. |
 
 ## The old form fails
 
@@ -21,6 +22,8 @@ All trials ran on four cores of an overloaded host. "Read" means that the verdic
 | --- | --- |
 | The test of a claim saved every 10 s, in place of every second. | Less strict. The old form got 0.60 where it demands 0.7, in one run of four. It is [an open bug](bugs/claim-is-not-kept-whole.md). |
 | A test passes `unchanged=["cffi"]`. | What it asserts is the same, and alone it needs no such option. But the refusal that it avoids is [an open bug](bugs/run-refuses-a-right-script.md). |
+| The `--sharing` campaign had three long jobs and a head start. | Less strict. That is now `--head-start`, and the old workload is [an open bug](bugs/sharing-campaign-misses-its-coverage.md). The message library is still built first, as a wheel brings it. |
+| The campaign demands a refusal of `--from` a job with variables. | Less strict. The old demand is [an open bug](bugs/from-refuses-a-job-with-variables.md). |
 
 ## As strict as before
 
@@ -41,6 +44,4 @@ These were only read. Each needs more than undoing a change.
 
 | change | what is missing |
 | --- | --- |
-| The `--sharing` campaign has three long jobs and a head start. | Its checks are the same, but the old workload missed its coverage. That falls under [the campaign's open entry](bugs/campaign-can-miss-a-programs-save.md). Short jobs' lack of slack has [the demo's](bugs/t1-demo-test-needs-quiet-cores.md). |
 | `on-a-core` and `cores-fit` leave out floating ranks, and a running rank's work is trimmed by up to a tick. | The trimming is within the clock's error. Floating ranks hold no core, so the old check cannot apply, but nothing audits their use against their claims. |
-| The campaign demands a refusal of `--from` a job with variables, and does not read programs' saved work in mid-run. | The refusal is today's documented behaviour. The check of programs' saved work was never written. |

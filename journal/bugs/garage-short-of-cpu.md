@@ -10,12 +10,18 @@ Of what is left, a log of all requests shows uploads first. Three nodes spend 0.
 so 357 MiB went in for packs that hold 137. First saves still took 10 to 40 s on four such cores, against 18 to 43 s before, in one run each. A job now
 [waits for a pack that another is writing](../storing-images.md#libraries-that-jobs-share).
 
-**Still open.** Nothing bounds how many jobs store their first images at once. On [485 machines](../separate-hosts.md) about 50 of 199 had saved nothing after three minutes,
-and a store host ran out of memory. Each job's first save also reads the stored libraries and their parity again, since only that finds damage which keeps their size.
+On [485 machines](../separate-hosts.md) about 50 of 199 jobs had saved nothing after three minutes, and a store host ran out of memory. Garage holds most of each upload in memory, and takes any number.
+Its proxy now passes on 24 large uploads at a time. One whose sender is slow gives up its turn after 3 s, so that paused workers and poor links hold up nobody.
+With 200 uploads of 8 MiB at once, beside a fault campaign, the node's peak was 873 MiB, against 1,821 without turns. None failed, against 56. That is one run of each.
+A node's peak is 540 to 710 MiB before any upload, and we did not look for the cause. [Six writers are about as fast as before.](p9-silent-garage-node.md)
 
-First saves have not been timed on such cores since then. A node that catches up still polls the admin
-API some 15 times a second, and asks the other nodes for their tables in turn. The share of each in its recovery has not been measured, and nor has any of this on quiet cores.
+A job read the stored libraries at its first fast copy, again at its first save, and again at each retry. A worker now reads them once.
+A node that catches up polled the admin API some 15 times a second. Each of those polls now slows to one a second as the wait goes on.
 
-**Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, and for the uploads `tests/store/test_mapped_files.py::test_jobs_that_first_save_together_store_their_libraries_once_and_read_none`.
+**Still open.** Jobs do not take turns, so all of a large batch's first saves end late. Each job still reads its libraries and their parity once, since only that finds damage which keeps their size.
+Memory is not bounded for slow senders, and the launcher keeps about 1 MiB of each upload that waits. The 485 machines have not been run again.
+
+**Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, `tests/store/test_mapped_files.py::test_jobs_that_first_save_together_store_their_libraries_once_and_read_none`,
+`tests/store/test_garage_under_load.py` and `tests/store/test_repeated_saves.py::test_a_job_reads_the_stored_libraries_only_once`.
 `tests/known_issues/test_stores.py` counts the two loads that are known to remain: all of 64 jobs upload their first images at once, and ten jobs read 20 MiB for a library of 1 MiB.
 It does not time a starved node.

@@ -1,6 +1,6 @@
 # `delete` and `down` left things behind
 
-Status: fixed
+Status: partly fixed
 
 **Found by** independent testers (models), and admitted in part.
 
@@ -14,5 +14,8 @@ Status: fixed
 
 **Cost.** A deletion waits for a sync.
 
-**Left.** Parts that an earlier release left, and the old versions in a versioned bucket, need a lifecycle rule. Both are stated limits: the first in
-the changelog's upgrade steps, and the second in `docs/deploying.md`.
+**Still open.** Parts that an earlier release left, and the old versions in a versioned bucket, need a lifecycle rule. Both are stated limits: the first in
+the changelog's upgrade steps, and the second in `docs/deploying.md`. Against moto, a deleted job with one checkpoint left ten versions.
+No fix was tried: obstore can neither list nor delete versions, and an operator may keep them on purpose.
+
+**Test** of the open part: `tests/known_issues/test_stores.py::test_deleting_a_job_leaves_no_versions_in_a_versioned_bucket`.

@@ -13,11 +13,19 @@ Ending a silent Garage instead would help with neither a paused host nor a cut.
 **A fault of the first fix,** found by an independent tester (a model): a sound Garage whose launcher was paused was cut off every 6 s, and each
 listing then waited for that launcher. The socket itself must now have an unanswered request (`tests/store/test_garage_disconnect.py`).
 
-**Still open.** Requests that are sent before the cut still wait. A shorter limit would cut off busy nodes. The cut needs the right to trace a child.
+**A second cause,** found by an independent tester (a model), who saw saves stall for 20 to 30 s even after both others had dropped the node. A client that had a connection
+to the paused launcher waited for all of `S3Spec.timeout_s`. Now, while a request has waited 2 s, the client probes its endpoint with an unsigned read, which a running server refuses at once.
+If two probes fail, and another endpoint answers between them, the client shuts its own connections down, and the request moves on.
 
-**Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, and for the open part `tests/known_issues/test_stores.py`.
+Repeating the request at a second endpoint was rejected by reasoning. It would double a busy store's load, and the abandoned thread could later send a buffer that its caller has filled anew.
 
-**Also open.** With one node or only its launcher paused, an independent tester (a model) saw saves stall for 20 to 30 s or more in some runs, even after
-both others had dropped the node. A client that already has a connection to the paused launcher waits for all of `S3Spec.timeout_s`, 30 s, before it tries the next endpoint.
-Each client draws its own order of endpoints, so only some runs show it. No fix was tried. A client could ask a second endpoint after a few silent seconds.
-The same file has a test of this.
+| three alternating runs, on eight cores of a busy host | before | after |
+| --- | --- | --- |
+| A write of 1 MiB, just as the client's node is paused | 32.1 to 32.2 s | 7.1 to 8.6 s |
+| A small read, median of 500 | 1.92 to 2.10 ms | 1.96 to 2.15 ms |
+| Six threads that write 8 MiB objects | 203 to 242 MiB/s | 194 to 241 MiB/s |
+
+**Still open.** Requests that are sent before either cut still wait for it. Garage asks only two nodes at first, and has no setting to ask the third early (`try_call_many_inner` in its `rpc_helper.rs`).
+A shorter limit would cut off busy nodes. The launcher's cut needs the right to trace a child.
+
+**Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, `tests/store/test_garage_under_load.py`, and for the open part `tests/known_issues/test_stores.py`.

@@ -11,4 +11,7 @@ Status: partly fixed
 
 **Still open.** A first checkpoint is far larger than the state, since it holds every library that the ranks map.
 
+**Tried.** We compressed the libraries of a rank with NumPy and MPICH. With their parity, zlib leaves 70 of 137 MiB for 2.3 s of CPU, or 65 for 6.8 s (one run).
+That is still 45 s on such a link, and needs a new format, so it was not built. Leaving them out would lose the saved work at any upgrade of a library.
+
 **Test.** `tests/known_issues/test_slow_hosts.py`. A small Python job's libraries take 137 MiB in the store, which is over 90 s at 12 Mbit/s.

@@ -1,6 +1,6 @@
 # A replicated cluster did not start while a store's port was taken
 
-Status: fixed
+Status: partly fixed
 
 **Cause.** The stores' 18 ports were planned once. One taken port locked users out of their jobs, since no etcd member starts until it has heard from both others.
 
@@ -14,6 +14,8 @@ database drops those that it has not applied. Either may be a confirmed write.
 
 **Later.** Two taken peer ports were still refused. etcd lets a member have several peer addresses, so on one host each member now has a Unix socket too, which no other program can take.
 The quorum forms through those, and records all three new ports. A cluster of an earlier release gains the sockets at its first start, and until then can move only one port.
-Ports that the operator has fixed, and those of a cluster on several hosts, do not move.
 
-**Test.** `tests/cluster/test_store_ports.py`.
+**Still open.** Ports that the operator has fixed, and those of a cluster on several hosts, do not move, and a change of `first_port` is refused. So the other program must give the port up.
+No fix was tried. Between hosts there is no Unix socket through which a quorum could form.
+
+**Tests.** `tests/cluster/test_store_ports.py`, and for the open part `tests/known_issues/test_stores.py::test_a_stopped_cluster_can_be_moved_off_a_fixed_port_that_is_taken`.

@@ -1,0 +1,11 @@
+# Two lost objects can spoil both kept checkpoints
+
+Status: open
+
+**Found by** a reviewer (a model), in [the design of images](../storing-images.md#what-it-gives-up). We reproduced it by deleting a chunk of unchanged pages and its parity. Each checkpoint then raises `DamagedError`.
+
+**Cause.** A page that has not changed is stored once, for both checkpoints. Parity rebuilds one object of a stripe, which is all that the manual promises. Before images, a second loss spoilt only one checkpoint.
+
+**Not built.** Building each checkpoint on the last but one would keep them apart. But the sweep relies on an image needing only what its predecessor needs, unchanged memory would take twice the space, and the libraries would still be common.
+
+**Test.** `tests/known_issues/test_stores.py::test_two_lost_objects_spoil_only_one_of_the_two_kept_checkpoints`.
