@@ -8,6 +8,6 @@ Plain `--sharing` has its first workload again, and `--head-start` gives the eas
 **Cause.** Among so many faults a job with default limits has no slack. It then shares only after 30 times its start, and most have ended by then.
 So few workers wait for a core, and some kinds of fault find no victim.
 
-**Tried.** Pricing sharing by measured moves [made simulated jobs later and saved nothing](../real-clusters-after-the-switch.md#coverage-that-was-left-to-chance).
+**Tried.** Pricing sharing by measured moves [changed simulated bills by about 1%, and made one job later](../real-clusters-after-the-switch.md#coverage-that-was-left-to-chance).
 
 **Test.** `tests/known_issues/test_campaign.py` asks the policy about one such job.
