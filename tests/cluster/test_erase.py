@@ -139,3 +139,11 @@ def test_erasing_takes_the_clusters_own_jobs_whether_archived_or_only_on_record(
     stop_all(cluster.services("controller"))
     cluster.down(erase=True)
     assert not (cluster.directory / "checkpoints").exists()
+
+
+def test_erasing_a_cluster_of_several_hosts_names_their_copies(tmp_path):
+    hosts = [f"store-{name}.invalid" for name in "abc"]
+    places = {"cloud": {"host": hosts[0]}, "controllers": {"hosts": ["head.invalid"]}, "stores": {"hosts": hosts}}
+    cluster = configured(tmp_path / "cluster", replicated=True, **places)
+    left = " ".join(deployment.stored_elsewhere(cluster.deployment))
+    assert all(name in left for name in (*hosts, "head.invalid", str(cluster.directory)))

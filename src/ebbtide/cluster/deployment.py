@@ -169,7 +169,7 @@ def records_prefix(deployment: Deployment, etcd: EtcdConfig) -> str:
 
 def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
-    stores, directory = deployment.config.stores, deployment.directory
+    config, stores, directory = deployment.config, deployment.config.stores, deployment.directory
     places = [str(path.resolve()) for name in OURS if (path := directory / name).is_symlink()]
     if other_users(directory, deployment.name):
         places.append(str(directory / CHECKPOINTS))
@@ -179,14 +179,16 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
         places.append(stores.checkpoints)
     if stores.etcd:
         places.append(f"the keys under {records_prefix(deployment, stores.etcd)} in etcd")
-    if (shared := _shared_part(deployment)) and not shared.exists() and deployment.config.spread:
+    if (shared := _shared_part(deployment)) and not shared.exists() and config.spread:
         places.append(f"{shared}, on the hosts that mount it,")
+    if config.spread and len(hosts := {config.cloud.host, *config.controller_hosts, *config.store_hosts}) > 1:
+        places.append(f"{directory} on each other host among {', '.join(sorted(hosts))}")
     for service in list_services(directory):
         if service.kind in ("etcd", "garage"):
             data = msgspec.json.decode((service.folder / SETTINGS).read_bytes()).get("data", "data")
             if not (volume := (service.folder / data).resolve()).is_relative_to(directory.resolve()):
                 places.append(str(volume))
-    if slurm := deployment.config.cloud.slurm:
+    if slurm := config.cloud.slurm:
         places.append(str(Path(slurm.folder, deployment.name).expanduser()))
     return places
 
