@@ -5,7 +5,7 @@ from collections import deque
 import pytest
 
 from ebbtide.protocol.control import SAVE_EVERY_S
-from ebbtide.store.blobs import Space
+from ebbtide.store.blobs import Space, StoreFullError
 from tests.control.world import World
 
 GB = 10**9
@@ -84,3 +84,14 @@ def test_a_store_that_frees_at_once_sets_no_limit(world: World) -> None:
     world.core.store_space(world.now, Space(0, 3 * GB))
     world.run(20)
     assert (world.coordinator(job).directive.save_every_s, world.status(job).slowed_save_s) == (SAVE_EVERY_S, None)
+
+
+def test_a_finished_job_waits_for_the_room_that_the_store_frees_by_itself() -> None:
+    world = World(suspend_s=20)
+    job = world.start()
+    world.until(lambda: world.status(job).iteration == 12)
+    coordinator = world.coordinator(job)
+    coordinator.saves, coordinator.offer, coordinator.trouble = False, None, StoreFullError("no space").trouble
+    coordinator.phase = "finishing"
+    world.core.store_space(world.now, Space(0, 3 * GB, 60))
+    assert 79 < world.until(lambda: world.status(job).state == "suspended", 100) < 83

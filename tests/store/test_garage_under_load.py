@@ -12,6 +12,9 @@ import msgspec
 import pytest
 from aiohttp import test_utils, web
 
+from ebbtide.store.blobs import StoreFullError
+from ebbtide.store.checkpoint import CheckpointStore
+from ebbtide.store.manifest import Piece
 from ebbtide.store.servers.garage import disk_state, front
 from ebbtide.store.servers.garage.admin import ADMIN_SOCKET, Admin
 from tests.store.rig import eventually, running
@@ -25,6 +28,13 @@ ask = Launcher.ask
 async def asking(self, peer, what, *rest, **query):
     return None if (peer.name, what) == ("garage-1", "push") else await ask(self, peer, what, *rest, **query)
 Launcher.ask = asking
+"""
+SMALL_DISKS = """
+from ebbtide.store.servers.garage import node
+def own_space(self):
+    free = (1, 70, 70)[self.settings.index] << 20
+    return node.Space(max(0, free - (4 << 20) * len(list(self.data.glob("blocks/*/*/*")))), 1 << 30, 630.0)
+node.GarageNode._own_space = own_space
 """
 
 
@@ -131,3 +141,13 @@ async def test_senders_that_stall_keep_no_other_upload_waiting(tmp_path, monkeyp
         assert await put(OBJECT) == 200
         goes_on.set()
         assert set(await asyncio.gather(*stalled)) == {200}
+
+
+def test_a_result_that_cannot_fit_takes_no_room_from_one_that_fits_on_two_nodes(tmp_path):
+    def store(mib):
+        CheckpointStore(through(garage, 1), "job").store(1, 1, [Piece("result", 0, memoryview(os.urandom(mib << 20)))])
+
+    with running(tmp_path, "garage", without=SMALL_DISKS) as garage:
+        with pytest.raises(StoreFullError):
+            store(120)
+        store(40)

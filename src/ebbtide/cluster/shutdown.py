@@ -45,6 +45,18 @@ class Shutdown(Struct):
     elsewhere: list[str] = []  # the services that may run on other hosts, and must be stopped there
 
 
+class _Followers:
+    """The jobs that commands follow. A new leader learns of each only once that command has found it."""
+
+    def __init__(self) -> None:
+        self.jobs: set[str] = set()
+        self._on_their_way: set[str] = set()
+
+    def hear(self, teardown: Teardown) -> None:
+        self._on_their_way = (self.jobs if teardown.is_open else self._on_their_way).difference(teardown.followed)
+        self.jobs = self._on_their_way.union(teardown.followed)
+
+
 def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Shutdown:
     outcome = Shutdown(was_up=any(service.running for service in cluster.services()))
     left: list[str] = []
@@ -58,8 +70,9 @@ def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Sh
     known: list[str] | None = None  # the machines that a controller has yet to see end
     if any(service.running or service in elsewhere for service in cluster.services("controller")):
         with contextlib.suppress(ClientError), cluster.client(LEADER_S) as client:
+            followers = _Followers()
             while True:
-                _stop_jobs(client, not erase, report, outcome)
+                _stop_jobs(client, not erase, report, outcome, followers)
                 report("releasing machines")
                 if own_cloud:
                     _await_terminations(client)
@@ -67,8 +80,9 @@ def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Sh
                 last = client.teardown(0 if own_cloud else TEARDOWN_S, save=not erase, close=True)
                 known = None if own_cloud else last.machines_left
                 outcome.suspended = list(dict.fromkeys(outcome.suspended + last.suspended))
+                followers.hear(last)
                 if not last.is_open:
-                    _await_followers(client, last, not erase, report)
+                    _await_followers(client, followers, not erase, report)
                     break
 
     # Controllers stop before the cloud is swept, or one would replace the machines as they went.
@@ -100,12 +114,15 @@ def shut_down(cluster: Handle, erase: bool, report: Callable[[str], None]) -> Sh
     return outcome
 
 
-def _stop_jobs(client: Client, save: bool, report: Callable[[str], None], outcome: Shutdown) -> None:
+def _stop_jobs(
+    client: Client, save: bool, report: Callable[[str], None], outcome: Shutdown, followers: _Followers
+) -> None:
     """Repeats the teardown until no job has workers, since others may submit or resume jobs while it waits."""
     waited: dict[str, tuple[int, str]] = {}
     without_room: list[str] = []
     while True:
         teardown = client.teardown(0, save=save, unsaved=without_room, close=True)
+        followers.hear(teardown)
         outcome.suspended = list(dict.fromkeys(outcome.suspended + teardown.suspended))
         outcome.controller_answered, outcome.unconfirmed = True, teardown.saving
         if not teardown.saving:
@@ -150,13 +167,13 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
     return [job.id for job in saving]
 
 
-def _await_followers(client: Client, teardown: Teardown, save: bool, report: Callable[[str], None]) -> None:
+def _await_followers(client: Client, followers: _Followers, save: bool, report: Callable[[str], None]) -> None:
     """`run` and `wait` need the controller to learn that their jobs have stopped, and to fetch what those saved."""
     deadline = time.monotonic() + FOLLOWERS_S
-    while teardown.followed and time.monotonic() < deadline:
-        report(f"waiting for the command that follows {teardown.followed[0]}")
+    while followers.jobs and time.monotonic() < deadline:
+        report(f"waiting for the command that follows {min(followers.jobs)}")
         time.sleep(5 * POLL_S)
-        teardown = client.teardown(0, save=save, close=True)
+        followers.hear(client.teardown(0, save=save, close=True))
 
 
 def _unsaved(client: Client, waited: dict[str, tuple[int, str]]) -> dict[str, str]:

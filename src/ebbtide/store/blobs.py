@@ -66,6 +66,7 @@ class Space(Struct, frozen=True):
     total_bytes: int
     keeps_deleted_s: float = 0.0  # a deleted object's space is free only after this long
     draft_bytes: int = 0  # of objects that are being written, or whose writer was killed
+    writable_bytes: int | None = None  # at least `free_bytes`, since a replicated store can do without one full node
 
 
 class Objects(Protocol):

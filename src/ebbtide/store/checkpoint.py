@@ -22,7 +22,7 @@ from ebbtide.job import values
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, StoreFullError
 from ebbtide.store.checkpoint_reader import CheckpointReader
-from ebbtide.store.chunks import CHUNK_BYTES, Span, put_chunked
+from ebbtide.store.chunks import CHUNK_BYTES, Span, put_if_room
 from ebbtide.store.manifest import (
     FIRST_WITH_IMAGES,
     FORMAT,
@@ -244,7 +244,7 @@ class CheckpointStore(CheckpointReader):
         if end <= most_bytes:
             put_twice(blobs, key, parts)
             return extents
-        span = put_chunked(blobs, key, parts)
+        span = put_if_room(blobs, key, parts)
         return [msgspec.structs.replace(extent, span=span.part(extent.offset, extent.length)) for extent in extents]
 
 

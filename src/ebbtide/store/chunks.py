@@ -29,7 +29,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from ebbtide.base.memory import in_groups
-from ebbtide.store.blobs import UPLOADS_AT_ONCE, BlobsError, Buffer, MissingBlobError, Objects
+from ebbtide.store.blobs import UPLOADS_AT_ONCE, Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
 from ebbtide.store.redundancy import DamagedError
 
 PAGE_BYTES = 256 << 10
@@ -121,6 +121,15 @@ def put_chunked(objects: Objects, key: str, parts: Sequence[Buffer]) -> Span:
         for stored in storing:
             stored.result()
     return Span(key, size, 0, size, bytes(checksums))
+
+
+def put_if_room(blobs: Blobs, key: str, parts: Sequence[Buffer]) -> Span:
+    """As `put_chunked`. Garage frees what is taken back only minutes later, so a long stream must first fit."""
+    size = with_parity(sum(memoryview(part).nbytes for part in parts))
+    space = blobs.space() if size > 4 * CHUNK_BYTES else None
+    if space and space.writable_bytes is not None and size > space.writable_bytes:
+        raise StoreFullError(f"it has no room for {size >> 20} MiB")
+    return put_chunked(blobs, key, parts)
 
 
 def as_reference(span: Span) -> bytes:

@@ -34,7 +34,7 @@ from ebbtide.store import shared_chunks
 from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import CheckpointReader
-from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_chunked
+from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_if_room
 from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
 from ebbtide.store.manifest import Extent, Piece
 from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
@@ -148,7 +148,7 @@ class ImageWriter:
             if sum(map(len, parts)) <= CHUNK_BYTES:
                 pieces.append(Piece("state", block, memoryview(b"".join(parts))))
             else:  # joining the parts would take as much memory again
-                span = put_chunked(blobs, checkpoints.new_key("state", iteration, self._attempt), parts)
+                span = put_if_room(blobs, checkpoints.new_key("state", iteration, self._attempt), parts)
                 extents.append(Extent("state", block, span.key, 0, span.length, values.checksum(parts), span))
         for extent in checkpoints.store(iteration, self._attempt, pieces):
             spans = indexes[extent.block].spans if extent.kind == "image" else []
@@ -239,7 +239,7 @@ def _store_pages(
         parts += _gathered(rank.image.pages, new[(start <= new) & (new < end)] - start)
         tables.append(rows.take(sources[start:end]))
         start = end
-    return tables, [*streams, put_chunked(blobs, key, parts)]
+    return tables, [*streams, put_if_room(blobs, key, parts)]
 
 
 def _worth_keeping(streams: Sequence[Span], wanted: NDArray[np.integer]) -> list[int]:

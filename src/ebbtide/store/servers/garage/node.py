@@ -264,8 +264,8 @@ class GarageNode(Launcher[GarageSettings]):
         disks[self.settings.me] = self._own_space()
         self._full = [peer.name for peer, space in disks.items() if not space.free_bytes]
         shares = [(space, version.share(self._ids[peer])) for peer, space in disks.items()]
-        free, total = min((space.free_bytes / share, space.total_bytes / share) for space, share in shares)
-        return Space(int(free), int(total), KEEPS_DELETED_S)
+        rooms = sorted((int(space.free_bytes / share), int(space.total_bytes / share)) for space, share in shares)
+        return Space(*rooms[0], KEEPS_DELETED_S, writable_bytes=rooms[:2][-1][0])
 
     def check_answering(self) -> None:
         me = self.settings.me

@@ -1,0 +1,26 @@
+"""`down` keeps the controller up for the commands that follow its jobs, also through a takeover."""
+
+from unittest import mock
+
+import pytest
+
+from ebbtide.cluster import shutdown
+from ebbtide.protocol.api import Teardown
+
+
+def answer(*, saving=(), is_open=False, followed=()):
+    return Teardown([], [], [], list(saving), is_open, list(followed))
+
+
+@pytest.mark.parametrize("answers_before", [0, 1, 2], ids=["while jobs save", "after they have", "during the wait"])
+def test_down_waits_for_a_follower_that_has_yet_to_find_the_new_leader(answers_before, monkeypatch):
+    old = [answer(saving="j", is_open=True, followed="j"), *[answer(followed="j")] * answers_before]
+    new = [answer(is_open=True), *[answer()] * 5, *[answer(followed="j")] * 2, answer()]
+    cluster = mock.MagicMock()
+    cluster.services.return_value = cluster.local_services.return_value = [mock.Mock(kind="cloud")]
+    client = cluster.client.return_value.__enter__.return_value
+    client.teardown.side_effect, client.fleet.return_value = old + new, mock.Mock(jobs=[], machines=[])
+    for name, value in {"stop_all": lambda _: None, "_kill_strays": lambda _: [], "POLL_S": 0}.items():
+        monkeypatch.setattr(shutdown, name, value)
+    shutdown.shut_down(cluster, False, print)
+    assert client.teardown.call_count == len(old + new)
