@@ -8,14 +8,14 @@ from ebbtide.cluster import shutdown
 from ebbtide.protocol.api import Teardown
 
 
-def answer(*, saving=(), is_open=False, followed=()):
-    return Teardown([], [], [], list(saving), is_open, list(followed))
+def answer(leader, *, saving=(), followed=()):
+    return Teardown([], [], [], list(saving), bool(saving), list(followed), leader)
 
 
 @pytest.mark.parametrize("answers_before", [0, 1, 2], ids=["while jobs save", "after they have", "during the wait"])
 def test_down_waits_for_a_follower_that_has_yet_to_find_the_new_leader(answers_before, monkeypatch):
-    old = [answer(saving="j", is_open=True, followed="j"), *[answer(followed="j")] * answers_before]
-    new = [answer(is_open=True), *[answer()] * 5, *[answer(followed="j")] * 2, answer()]
+    old = [answer(1, saving="j", followed="j"), *[answer(1, followed="j")] * answers_before]
+    new = [*[answer(2)] * 5, *[answer(2, followed="j")] * 2, answer(2)]
     cluster = mock.MagicMock()
     cluster.services.return_value = cluster.local_services.return_value = [mock.Mock(kind="cloud")]
     client = cluster.client.return_value.__enter__.return_value

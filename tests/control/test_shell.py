@@ -124,6 +124,7 @@ async def test_a_job_is_steered_and_every_view_matches_its_type(rig: Rig) -> Non
         assert "ebbtide_billed_machine_seconds_total 0.0" not in await rig.ok("GET", "/metrics")
     assert await rig.ok("POST", "/v1/teardown?wait=40") == {
         "followed": [],
+        "leader": mock.ANY,
         "cancelled": [],
         "machines_left": [],
         "suspended": [job],

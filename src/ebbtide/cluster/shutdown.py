@@ -50,10 +50,11 @@ class _Followers:
 
     def __init__(self) -> None:
         self.jobs: set[str] = set()
-        self._on_their_way: set[str] = set()
+        self._on_their_way, self._leader = set[str](), 0
 
     def hear(self, teardown: Teardown) -> None:
-        self._on_their_way = (self.jobs if teardown.is_open else self._on_their_way).difference(teardown.followed)
+        awaited = self._on_their_way if teardown.leader == self._leader else self.jobs
+        self._on_their_way, self._leader = awaited.difference(teardown.followed), teardown.leader
         self.jobs = self._on_their_way.union(teardown.followed)
 
 

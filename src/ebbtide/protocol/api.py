@@ -615,6 +615,7 @@ class Teardown(Struct, frozen=True):
     saving: list[str] = []  # jobs that have yet to save; no machine is released before they have
     is_open: bool = False  # with `close`: some job has yet to stop, so the cluster still takes new work
     followed: list[str] = []  # jobs that a teardown has suspended, and for which some client has just waited
+    leader: int = 0  # the number of its leader term
 
 
 class Health(Struct, frozen=True):

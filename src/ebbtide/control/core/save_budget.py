@@ -23,6 +23,7 @@ class SaveBudget:
         self._outbox = outbox
         self._cluster = cluster
         self._is_counting = bool(cluster.deleted_bytes)
+        self.keeps_deleted_s = 0.0  # as the store last said
 
     @property
     def interval_s(self) -> float:
@@ -42,7 +43,7 @@ class SaveBudget:
     def update(self, now: float, round_bytes: int, spare_bytes: int, keeps_deleted_s: float) -> None:
         """`round_bytes` is one checkpoint of each running job, and `spare_bytes` the free space beyond the reserve."""
         cluster, self._is_counting = self._cluster, keeps_deleted_s > 0
-        had_deleted = bool(cluster.deleted_bytes)
+        self.keeps_deleted_s, had_deleted = keeps_deleted_s, bool(cluster.deleted_bytes)
         cluster.deleted_bytes = {at: n for at, n in cluster.deleted_bytes.items() if n and at > now - keeps_deleted_s}
         # The second bound applies only if the store frees less than it should, or something else fills its disk.
         budget_bytes = _SHARE * min(spare_bytes + self.freeing_bytes, spare_bytes / _LEAST_SPARE)

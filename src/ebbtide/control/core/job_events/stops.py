@@ -192,5 +192,6 @@ def _check_owed_search(job: Job, now: float) -> None:
 
 def _waits_for_room(job: Job, now: float) -> bool:
     """Whether the job has held its machines for too long, only because its final checkpoint finds no room."""
-    waited_s = now - (job.attempt.trouble_since or now)
+    frees_at = (job.attempt.trouble_since or now) + job.context.save_budget.keeps_deleted_s  # what is deleted already
+    waited_s = now - frees_at
     return job.attempt.phase == "finishing" and job.attempt.is_store_full and waited_s > job.context.tuning.suspend_s
