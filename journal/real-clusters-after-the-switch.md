@@ -161,3 +161,16 @@ All runs had `--faults 300` and ten cores, with other work on the host's remaini
 
 Only 9204 has run on the later changes to the allocator and to `ebbtide.run`. In 9108, one Garage node set aside the database of its old disk as unusable, and refilled it.
 We did not find why; the campaign may have copied that disk before the paused node had quite stopped.
+
+## With lanes for saves
+
+These are all the runs since. Each had `--faults 300`, a seed that was used once, and eight cores of a busy host, at times beside some tests. From 9302 on, saves [have lanes of their own](bugs/campaign-can-miss-a-programs-save.md),
+and clients read unfinished programs. No answer that was checked was wrong. A run that was ended for want of disk was not audited, and did not check its unfinished jobs.
+
+| seed | options | code | faults | jobs checked | most disk | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9301 | `--embedded` | abf83d3 | 308 | 36 | 7 GiB | clean, on 99,729 facts |
+| 9302 | | c25760e | 319 | 18 | 19 GiB | clean, on 76,746 facts |
+| 9303 | `--sharing` | e8ffb20 | 326 | 16 | 17 GiB | **ended** for want of disk, after its last fault. It **would have failed** 2 checks of coverage, `freeze_suspended` and `kill_agent`. Four jobs shared cores. |
+| 9304 | `--sharing --head-start` | 9b52c28 | 330 | 41 | 22 GiB | clean, on 183,097 facts. Eight jobs shared cores. |
+| 9305 | `--large` | 14b850f | 211 | 6 | 32 GiB | **ended** for want of disk |

@@ -12,6 +12,7 @@ from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.mapped_files import store_for_all_jobs
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.servers.garage import disk_state
 from tests.cluster.test_store_ports import plan_of
 from tests.conftest import copy_of
 from tests.known_issues.shown import Shown, expect
@@ -110,3 +111,17 @@ def test_a_job_starts_from_one_that_kept_a_count_on_self(client, tmp_path):
     longer = run(6, from_job=run(3).id)
     expect(longer.state == "completed", longer.error)
     assert client.result(longer.id).tolist() == client.result(run(6).id).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="Garage keeps a deleted object's rows for a day, and pushes them")
+def test_an_emptied_node_is_not_sent_the_rows_of_deleted_objects(garage):  # noqa: F811
+    blobs, keys = through(garage, 0), [f"job/{number}" for number in range(20)]
+    for key in keys:
+        blobs.put(key, [b"an earlier checkpoint"])
+    blobs.delete(keys[1:])
+    garage.kill(2)
+    garage.empty_disk(2)
+    garage.start(2)
+    garage.ready()
+    rows = disk_state.object_rows(garage.members[2].data, "job/", "job/")
+    expect(len(rows) == 1, f"it waited for {len(rows)} rows, of one stored object")
