@@ -15,7 +15,7 @@ Its proxy now passes on 24 large uploads at a time. One whose sender is slow giv
 With 200 uploads of 8 MiB at once, beside a fault campaign, the node's peak was 873 MiB, against 1,821 without turns. None failed, against 56. That is one run of each.
 A node's peak is 540 to 710 MiB before any upload, and we did not look for the cause. [Six writers are about as fast as before.](p9-silent-garage-node.md)
 
-A job read the stored libraries at its first fast copy, again at its first save, and again at each retry. A worker now reads them once.
+A job read the stored libraries at its first fast copy, again at its first save, and again at each retry. A worker now reads them once. Our first version trusted that reading for the whole attempt, so a save after a loss could rest on lost libraries. It now lasts only until a save.
 A node that catches up polled the admin API some 15 times a second. Each of those polls now slows to one a second as the wait goes on.
 
 **Still open.** Jobs do not take turns, so all of a large batch's first saves end late. Each job still reads its libraries and their parity once, since only that finds damage which keeps their size.

@@ -53,6 +53,8 @@ def main() -> None:
         parser.error("--large and --sharing need the campaign's own cluster, so they do not go with -C")
     elif given.large and given.sharing:
         parser.error("give --large or --sharing, not both")
+    elif given.large and given.embedded:
+        parser.error("--large puts the stores on several addresses, so it does not go with --embedded")
     elif (given.slack or given.head_start) and not given.sharing:
         parser.error("--slack and --head-start go only with --sharing")
     elif given.cluster:

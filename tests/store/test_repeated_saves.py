@@ -19,7 +19,7 @@ from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import with_parity
 from ebbtide.store.manifest import Piece
 from ebbtide.store.mapped_files import store_for_all_jobs
-from tests.store.test_images import library, noise, rank_of
+from tests.store.test_images import Saves, library, noise, rank_of
 
 LIBRARY_BYTES, SMALL_BYTES = 1 << 20, 10_000
 
@@ -60,3 +60,12 @@ def test_failed_tries_leave_nothing_more_in_the_store(failing, tmp_path):
 @pytest.mark.parametrize("how", [{}, {"failing": "/written/"}, {"after_a_fast_copy": True}], ids=str)
 def test_a_job_reads_the_stored_libraries_only_once(how, tmp_path):
     assert first_save(tmp_path / "store", **how)[1] < with_parity(LIBRARY_BYTES) + SMALL_BYTES
+
+
+def test_a_later_save_that_builds_on_none_checks_the_libraries_again(tmp_path):
+    saves, ranks = Saves(tmp_path), {0: rank_of(noise(1, 2), [library(tmp_path / "libmpi.so", b"code")])}
+    saves.save(ranks)
+    saves.blobs.delete(saves.blobs.keys("mapped/"))
+    saves.kept.clear()
+    saves.save(ranks)
+    assert is_all_there(saves.blobs, saves.ref)

@@ -121,6 +121,7 @@ class ImageWriter:
         if makes_base:
             write_document(checkpoints.blobs, base_key, list(indexes.values())[:1] if has_loaded else [])
         self._indexes = {extent.checksum: indexes[extent.block] for extent in extents if extent.kind == "image"}
+        self._shared = Steps()  # if a later save has nothing to build on, the store may have lost these files too
         return extents
 
     def _index(self, reader: CheckpointReader, extent: Extent) -> list[ImageIndex]:

@@ -96,4 +96,6 @@ async def teardown(call: Call) -> api.Teardown:
     saving = [job.id for job in call.core.active.values() if job.has_tasks]
     awaited = (job for job in call.core.active.values() if job.readers.followed_until > call.now)
     followed = [job.id for job in awaited if call.summary(job).stop_cause == "shutdown"]
-    return api.Teardown([], views.machines_left(call.core), suspended, saving, is_open, followed, call.core.outbox.leader)
+    return api.Teardown(
+        [], views.machines_left(call.core), suspended, saving, is_open, followed, call.core.outbox.leader
+    )
