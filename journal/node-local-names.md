@@ -13,7 +13,7 @@ The first three were rejected by reasoning. A program's calls on paths all stopp
 
 The first version counted a lookup that found nothing at the next checkpoint. But `if not exists: build` may be halfway then, so a right program would have failed by its timing. A miss now counts when the job ends or fails,
 or once the rank has looked eight times. `touch` counted as a read, through its `utimensat` on a descriptor. Open MPI's session folder is left out, since MPI knows that each rank is a node.
-Only the last 256 removed names and 256 missed ones are kept, or a new scratch file in each step would swell every manifest.
+Only the last 256 removed names and 256 missed ones are kept, or a new scratch file in each step would swell every manifest. Older misses are kept as hashes.
 
 **The price.** A program that opens one fixed name in every rank with `O_RDWR | O_CREAT`, meaning one file for each node, is now stopped. Its calls are those of one that shares a map.
 

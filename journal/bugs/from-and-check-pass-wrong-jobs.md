@@ -15,3 +15,6 @@ Status: partly fixed
 
 **Still open.** `--from` drops what a job has kept within an installed package, and takes a file whose end was still in a library's buffer, as gzip's is, without that end.
 `check` only names a file whose contents follow the clock, since it cannot tell an answer from a log. `tests/known_issues/test_other_starts.py` shows all three.
+
+No rule can mend the first or the last without failing right jobs. Every package fills caches as it is used, and those look like a tally. A log of the time taken and an answer drawn from the clock can have the same bytes.
+A gzip stream's end does not exist until it is closed, as after a kill under `mpiexec`; closing it at a save would change the file of a job that goes on.

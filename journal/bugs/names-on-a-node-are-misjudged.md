@@ -1,6 +1,6 @@
 # The guard for names in `TMPDIR` and `/dev/shm` misses some needs, and stops a right program
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model), from [the guard's design](../node-local-names.md). Each row has been reproduced.
 
@@ -13,6 +13,10 @@ Status: open
 
 The first three give the answer of `mpiexec` with one rank on each host, and not that of one host.
 
-**No fix was tried** beyond [the guard](node-local-names-differ.md). Stricter rules would stop right programs.
+**Fix.** A forgotten miss leaves its hash behind, which mends the second row. That costs 8 bytes in each save for each such miss.
 
-**Test.** `tests/known_issues/test_node_names.py`.
+**Why no rule can mend the rest.** In each other row, two programs make the very same calls and need opposite treatment. `mkdir` that tolerates `EEXIST` takes a lock on one host, and makes a cache on each node.
+A miss seeks another block's part, or one's own cache. `O_RDWR | O_CREAT` opens a common map, or a node's scratch file. Any rule that stops the first of a pair stops the second, which is right, and
+[one folder for all ranks](../node-local-names.md) corrupts the second in silence. Only the user could say which is meant.
+
+**Test.** `tests/directory/test_node_names.py`. What is left: `tests/known_issues/test_node_names.py`.

@@ -8,6 +8,7 @@ Status: open
 
 **Cause.** A compiled module's state cannot be compared, so a call that only reads looks like one that makes a setting.
 
-**No fix was tried.** Accepting such scripts would drop real settings in silence.
+**Why no comparison can mend it.** A module's static memory can be compared, but a setting may lie behind a pointer, in a heap that differs in every process. So `get_rate()` and `set_rate(2)` can leave all that is readable alike.
+Accepting the first would drop the second in silence. [Forking or replaying the caller](../running-a-job-object.md) needs no comparison, but both were tried, and gave wrong answers.
 
 **Test.** `tests/known_issues/test_remainders.py`.

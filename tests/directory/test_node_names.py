@@ -90,3 +90,9 @@ def test_the_notes_do_not_grow_with_a_new_scratch_file_in_each_step(tmp_path):
         for act in "writes anew", "removes":
             notes.before(OnNode(os.path.join(tmp_path, str(step)), str(step), act))
     assert b"kept" in notes.names and len(notes.names) < 600
+
+
+def test_a_miss_counts_however_many_others_have_followed(tmp_path):
+    code = "rank or save('part'); barrier(); [os.path.exists(str(name)) for name in ('part', *range(600))]"
+    with pytest.raises(JobError, match=r"rank 1 needs '\$TMPDIR/part'"):
+        run_in("$TMPDIR", code, tmp_path)

@@ -15,11 +15,6 @@ try: won = os.mkdir("lock") is None
 except FileExistsError: won = False
 print(MPI.COMM_WORLD.allreduce(int(won)) == 1)
 """,
-    "a look that is long past": """
-rank or save("part"); barrier()
-print(os.path.exists("part"))
-for n in range(600): os.path.exists(f"absent-{n}")
-""",
 }
 LOOKS = """
 import os, pathlib, ebbtide

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 from msgspec import Struct
+from xxhash import xxh3_64_digest
 
 from ebbtide.snapshot.file_events import OnNode
 
@@ -35,6 +36,7 @@ class NodeNotes(Struct, array_like=True):
 
     names: dict[bytes, Name] = {}
     tidy_at: int = 2 * _MOST_GONE  # names
+    old_misses: bytes = b""  # the hash of each missed name that `names` has dropped
 
     @property
     def is_polling(self) -> bool:
@@ -69,8 +71,8 @@ class NodeNotes(Struct, array_like=True):
     def _forget_the_oldest(self) -> None:
         for is_made in True, False:
             gone = [key for key, name in self.names.items() if name.is_gone and name.is_made == is_made]
-            for key in gone[:-_MOST_GONE]:
-                del self.names[key]
+            dropped = {key: self.names.pop(key) for key in gone[:-_MOST_GONE]}
+            self.old_misses += b"".join(xxh3_64_digest(key) for key, name in dropped.items() if name.misses)
         self.tidy_at = 2 * max(len(self.names), _MOST_GONE)
 
 
@@ -87,7 +89,9 @@ def find_need(ranks: Mapping[int, NodeNotes], is_over: bool) -> str | None:
     for key in makers:
         children[os.path.dirname(key)].append(key)
     for rank, notes in ranks.items():
-        for key, name in notes.names.items():
+        old = {notes.old_misses[at : at + 8] for at in range(0, len(notes.old_misses) if is_over else 0, 8)}
+        recalled = {key: Name(misses=1) for key in (makers if old else ()) if xxh3_64_digest(key) in old}
+        for key, name in (recalled | notes.names).items():
             lacking = [child for child in children[key] if rank not in makers[child]] if name.is_listed else []
             for needed in [key, *lacking] if name.is_needed or name.misses >= enough_misses else lacking:
                 for other in (other for other in makers[needed] if other != rank):

@@ -1,0 +1,32 @@
+"""Known issues of `logs`, and of repeated submissions."""
+
+import pytest
+
+from ebbtide.client.splicer import Splicer
+from ebbtide.control.core.requests.refusals import DifferentJobError
+from ebbtide.job.spec import JobSpec, Limits, Program
+from tests.control.test_logs import LINES, STDOUT, LogChunk, Printout
+from tests.control.world import World
+from tests.known_issues.shown import Shown, expect
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="the controller keeps only the newest output")
+def test_all_unsaved_output_can_be_read():
+    world = World()
+    job = world.core.jobs[world.start()]
+    loud = [Printout(0, STDOUT, 1000 * n, line.encode(), world.now, 1, 1) for n, line in enumerate(LINES * 6)]
+    job.log.printed(world.now, job.tasks.machines()[0], "", LogChunk(job.id, 1, "", 1 << 30, loud))
+    (splicer := Splicer()).hold([line.printout for _, line in job.log.lines if line.rank is not None])
+    read = [line.text for line in splicer.release(0, everything=True)]
+    assert read[-1] == LINES[-1]
+    expect(read == LINES * 6, read[0])
+
+
+@pytest.mark.xfail(strict=True, raises=DifferentJobError, reason="the spec and the bundle's layout have changed")
+def test_a_program_that_was_submitted_before_bundles_had_real_paths_can_be_repeated():
+    def submit(start):
+        spec = JobSpec("job", "", {}, 4, Limits(4, 1, 4), "fixed", program=Program(["true"], start=start))
+        return world.commands.submissions.submit(world.now, "monday", spec, "sum").id
+
+    world = World()
+    assert submit("") == submit("home/case")
