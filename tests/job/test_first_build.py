@@ -246,3 +246,8 @@ def test_a_block_that_opens_a_key_which_nobody_has_named_is_stopped(project, sha
     with shared_cluster.client() as client:
         error = client.wait(client.submit("job.py:Solver", include=["data"]).id, 120).error
     assert "data/key.pem, which was not shipped" in error
+
+
+def test_a_hidden_file_of_a_named_folder_is_no_secret_for_a_number_or_a_switch(project):
+    write(project, {"job.py": JOB.format(""), "store/.zattrs": '{"low_pass": 0.3, "n_pass": 2, "use_key": true}'})
+    assert project / "store/.zattrs" in first_build.build("job.py:Solver", ["store"], {})[0].files

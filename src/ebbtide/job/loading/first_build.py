@@ -22,7 +22,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
-from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile
+from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile, holds_secret
 from ebbtide.job.loading.program import MAIN_NAMES
 from ebbtide.job.loading.project import ON_SECRETS, Plan, SeenImports, check_bundles, is_personal, plan
 from ebbtide.job.loading.trial_copy import TrialCopy
@@ -98,7 +98,8 @@ def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
         if (real := path.resolve()) in inputs or "__pycache__" in path.parts or not path.is_file():
             continue
         name, size = Path(os.path.relpath(path, home)), path.stat().st_size
-        is_secret = is_personal(path) or path in private or CREDENTIALS.intersection(real.parts)
+        is_secret = path in private or not CREDENTIALS.isdisjoint(real.parts)
+        is_secret |= is_personal(path) or holds_secret(path, [".env"])  # whatever its name, it may have settings
         if size <= room and not is_secret:
             data.append(path)
             room -= size

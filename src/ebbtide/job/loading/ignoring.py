@@ -23,6 +23,7 @@ _WITHOUT_LAST_SPACES = re.compile(r"(?: *(?:\\.|[^ ]))*")
 _STARS_AFTER_TEXT = re.compile(rb"([^*?[\\]*[^*?[\\/])(\*\*+(?:/.*)?)")
 _PRIVATE_KEY = re.compile(r"PRIVATE KEY( BLOCK)?-----(\s|\\[rn])+\w|^PuTTY-User-Key-File")
 _SETTING = re.compile(r"""\b([\w-]{1,99})["']?[ \t]*[=:][ \t]*["']?([^\s"'{]*)""")
+_NUMBER_OR_SWITCH = re.compile(r"(-?\d{1,3}(\.\d*)?(e[-+]?\d\d?)?|true|false|yes|no|on|off|null|none)[,;}]*", re.I)
 
 
 class _Line(NamedTuple):
@@ -81,7 +82,8 @@ def holds_secret(path: Path, name: Sequence[str]) -> bool:
             text = path.read_text("utf-8", "replace")
     has_settings = any(part.startswith(".") or part.endswith(".env") for part in name if part != "..")
     settings = _SETTING.findall(text) if has_settings else []
-    return bool(_PRIVATE_KEY.search(text)) or any(looks_secret(*setting) for setting in settings)
+    has_one = any(looks_secret(key, value) and not _NUMBER_OR_SWITCH.fullmatch(value) for key, value in settings)
+    return has_one or bool(_PRIVATE_KEY.search(text))
 
 
 def _parse(line: str) -> _Line:

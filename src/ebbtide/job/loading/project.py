@@ -328,4 +328,4 @@ def is_personal(path: Path) -> bool:
         return True
     is_small = path.is_file() and path.stat().st_size < 1 << 16
     text = (is_small and path.read_text("utf-8", "replace")) or path.name
-    return any(looks_secret(word, text) for word in path.name.split(".")) or holds_secret(path, [".env"])
+    return any(looks_secret(word, text) for word in path.name.split("."))
