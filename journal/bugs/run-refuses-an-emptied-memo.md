@@ -1,6 +1,6 @@
 # `ebbtide.run` refuses an object whose own pickling empties a public memo
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), who tried the fix of [run-drops-globals-seeds-and-maps](run-drops-globals-seeds-and-maps.md).
 
@@ -8,6 +8,8 @@ Status: fixed
 
 **Cause.** A rank checks that each of the user's objects has arrived with its public attributes. Nothing tells a memo from a setting, whose loss would give a wrong answer.
 
-**Fix.** A public dict of plain values that arrives empty is filled again. That is right for a memo and for settings alike.
+**What failed.** Filling an emptied dict again [gave a wrong answer](run-replayed-cached-calls.md), and was undone. The same pickling can mean a memo, a lost setting or a value that each process must have for itself, so only a refusal is never wrong.
 
-**Test.** `tests/job/test_callers_changes.py`.
+**To avoid it,** begin the memo's name with an underscore.
+
+**Test.** `tests/known_issues/test_run.py`.

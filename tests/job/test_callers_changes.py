@@ -1,6 +1,5 @@
 """What a script has set before `ebbtide.run` reaches the blocks however they read it, or is refused by name."""
 
-import functools
 import json
 import random
 import subprocess
@@ -8,7 +7,6 @@ import sys
 
 import pytest
 
-import ebbtide
 from ebbtide.job.copying import seeds
 
 SOLVER = """
@@ -91,69 +89,31 @@ def test_a_seed_is_told_from_the_systems_entropy(seed, draws):
     assert seeds.comes_from_a_seed(generator.getstate()[1][:-1]) == (seed is not None)
 
 
-@functools.cache
-def options(section):
-    return {"dt": 1}
-
-
-class ReadsOptions(ebbtide.Job):
-    blocks = 1
-
-    def step(self, block, state):
-        return True
-
-    def setup(self, block):
-        return options("time")["dt"]
-
-
-def test_run_carries_a_change_to_what_a_cached_function_keeps_for_an_argument():
-    options("time")["dt"] = 5
-    assert ebbtide.run(ReadsOptions()).states == [5]
-
-
-MEMO = """
-import ebbtide
-class Doubler:
-    def __init__(self): self.memo = {}
-    def __call__(self, x): return self.memo.setdefault(x, 2 * x)
-    def __getstate__(self): return {"memo": {}}
-double = Doubler()
-class Doubles(ebbtide.Job):
-    blocks = 1
-    def setup(self, block): return double(3)
-    def step(self, block, state): return True
-if __name__ == "__main__":
-    double(1)
-    print(ebbtide.run(Doubles()).states, end="")
-"""
-
-
-def test_run_accepts_an_object_whose_own_pickling_empties_a_public_memo(tmp_path):
-    (script := tmp_path / "memo.py").write_text(MEMO)
-    done = subprocess.run([sys.executable, script], capture_output=True, text=True, check=False)
-    assert done.stdout == "[6]", done.stderr
-
-
-CACHES = """
+OF_THE_CALLER = """
 import functools, os, ebbtide
-@functools.lru_cache(8)
-def options(section, *more, level=0): return {"dt": 1, "pid": section == 3 and os.getpid()}
 @functools.cache
-def load(name): return [open(name).read()]
-class Reads(ebbtide.Job):
-    blocks = 2
-    def setup(self, block):
-        return load and options(1)["dt"], options("a", 2, level=1)["dt"], options(2)["dt"], options(3)["pid"]
+def log(name): return [open(name, "w").close()]
+class Scratch:
+    def __init__(self): self.names = {}
+    def __call__(self): return self.names.setdefault("own", os.getpid())
+    def __getstate__(self): return {"names": {}}
+scratch = Scratch()
+class Logs(ebbtide.Job):
+    blocks = 1
+    def setup(self, block): return log("block.log") and scratch()
     def step(self, block, state): return True
 if __name__ == "__main__":
-    options(1)["dt"], options("a", 2, level=1)["dt"] = 5, 6
-    options(2), options(3), open("gone", "w").close(), load("gone"), os.remove("gone")
-    first, second = ebbtide.run(Reads()).states
-    print(first[:3], first[3] != second[3], end="")
 """
 
 
-def test_each_entry_of_a_bounded_cache_is_a_variable_of_its_own(tmp_path):
-    (tmp_path / "caches.py").write_text(CACHES)
-    done = subprocess.run([sys.executable, "caches.py"], cwd=tmp_path, capture_output=True, text=True)
-    assert done.stdout == "(5, 6, 1) True", done.stderr
+def test_no_block_repeats_a_cached_call_of_the_callers(tmp_path):
+    main = "    log('main.log'); open('main.log', 'a').write('kept'); ebbtide.run(Logs())"
+    (tmp_path / "main.py").write_text(OF_THE_CALLER + main)
+    subprocess.run([sys.executable, "main.py"], cwd=tmp_path, check=True)
+    assert (tmp_path / "main.log").read_text() == "kept"
+
+
+def test_no_block_gets_what_a_class_leaves_out_of_its_pickle(tmp_path):
+    (tmp_path / "main.py").write_text(OF_THE_CALLER + "    print(scratch() in ebbtide.run(Logs()).states)")
+    done = subprocess.run([sys.executable, "main.py"], cwd=tmp_path, capture_output=True, text=True)
+    assert done.stdout == "False\n" or "loses its attribute names" in done.stderr

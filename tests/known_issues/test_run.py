@@ -1,5 +1,6 @@
 """The known issues of `ebbtide.run`."""
 
+import functools
 import secrets
 import subprocess
 import sys
@@ -55,20 +56,41 @@ def test_run_and_a_cluster_agree_on_a_name_that_each_block_makes_in_shared_memor
     assert run(python_spec("mail.py:Mailbox", 2), tmp_path)[0].result == on_one_host
 
 
-class Options:
-    _dt = 1
-
-    def __reduce__(self):
-        return Options, ()
+@functools.cache
+def options(section):
+    return {"dt": 1}
 
 
 class ReadsOptions(Asks):
     def setup(self, block):
-        return self.options._dt
+        return options("time")["dt"]
 
 
-@pytest.mark.xfail(reason="a private setting looks like a handle", raises=AssertionError, strict=True)
-def test_run_carries_a_private_attribute_that_a_classs_pickling_leaves_out():
-    (job := ReadsOptions()).options = Options()
-    job.options._dt = 5
-    assert ebbtide.run(job).states == [5]
+@pytest.mark.xfail(reason="a cache does not show its entries", raises=AssertionError, strict=True)
+def test_run_carries_a_change_to_what_a_cached_function_keeps_for_an_argument():
+    options("time")["dt"] = 5
+    assert ebbtide.run(ReadsOptions()).states == [5]
+
+
+MEMO = """
+import ebbtide
+class Doubler:
+    def __init__(self): self.memo = {}
+    def __call__(self, x): return self.memo.setdefault(x, 2 * x)
+    def __getstate__(self): return {"memo": {}}
+double = Doubler()
+class Doubles(ebbtide.Job):
+    blocks = 1
+    def setup(self, block): return double(3)
+    def step(self, block, state): return True
+if __name__ == "__main__":
+    double(1)
+    print(ebbtide.run(Doubles()).states, end="")
+"""
+
+
+@pytest.mark.xfail(reason="an emptied memo looks like a lost setting", raises=AssertionError, strict=True)
+def test_run_accepts_an_object_whose_own_pickling_empties_a_public_memo(tmp_path):
+    (script := tmp_path / "memo.py").write_text(MEMO)
+    done = subprocess.run([sys.executable, script], capture_output=True, text=True, check=False)
+    assert done.stdout == "[6]", done.stderr

@@ -31,7 +31,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def __init__(self, file: io.BytesIO, reference: Callable[[Any], object]) -> None:
         super().__init__(file, _PROTOCOL)
         self._reference = reference
-        self.witnesses: list[tuple[object, dict[str, str], dict[str, Any]]] = []  # see `loads`
+        self.witnesses: list[tuple[object, dict[str, str]]] = []  # the user's objects, and what each must arrive with
 
     def persistent_id(self, obj: Any) -> object:
         return self._reference(obj)
@@ -41,8 +41,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(obj, np.ndarray) and _writes_to_a_shared_map(obj):
             raise TypeError("a copy of a memory map would lose what is written to it")
         if has_own_code(kind) and not issubclass(kind, type | Enum) and _pickles_itself(kind):
-            plain = _plain_attributes(obj)
-            self.witnesses.append((obj, plain, {name: one for name in plain if type(one := vars(obj)[name]) is dict}))
+            self.witnesses.append((obj, _plain_attributes(obj)))
         if kind is np.ndarray and type(base := obj.base) is np.ndarray and base.flags.forc and obj.size:
             return np.ndarray, (obj.shape, obj.dtype, base, obj.ctypes.data - base.ctypes.data, obj.strides)
         if kind is io.TextIOWrapper:  # cloudpickle would put a `StringIO` in its place
@@ -124,9 +123,7 @@ def loads(pickled: bytes, resolve: Callable[[Any], object]) -> Any:
             return resolve(reference)
 
     value, witnesses = Unpickler(io.BytesIO(pickled)).load()
-    for one, attributes, dicts in witnesses:  # the user's objects, with the checksums that each must arrive with
-        for name in (name for name in dicts if type(got := vars(one).get(name)) is dict and not got):
-            vars(one)[name].update(dicts[name])  # which is right for an emptied memo, and for lost settings
+    for one, attributes in witnesses:
         if lost := attributes.items() - _plain_attributes(one).items():
             raise LossyPickleError(f"pickling a {type(one).__name__} loses its attribute {min(lost)[0]}")
     return value

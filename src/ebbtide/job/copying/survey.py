@@ -7,6 +7,7 @@ name, and its attributes, code, defaults and cells are variables of their own.
 import dis
 import functools
 import gc
+import inspect
 import logging
 import random
 import sys
@@ -27,17 +28,10 @@ from ebbtide.job.fingerprints import PLAIN, Walk, has_own_code, is_own, walk
 # A root, and then keys. The root is a module's name, one of these, or the number of a class that no module holds.
 Name = tuple[Any, ...]
 JOB, ARGUMENTS, SETTINGS = "self", "<arguments>", "<settings>"
-_MOST_CACHED = 64  # entries of a cache that count as variables, since each rank computes each to compare it
+CACHED = "<its cached value>"
 CACHED_FUNCTION = type(functools.cache(len))
 _LOOK_UPS = {"getattr", "vars", "__dict__", "attrgetter", "getmembers", "globals", "eval", "exec"}
 _WAYS_TO_MAIN = "__main__ modules import_module __import__ getmodule globals __globals__ f_globals eval exec"
-
-
-class CachedCall(NamedTuple):
-    """The key of a value that a cached function holds."""
-
-    args: tuple[Any, ...]
-    keywords: tuple[tuple[str, Any], ...]
 
 
 class Mark(NamedTuple):
@@ -120,48 +114,34 @@ def _named_by(code: CodeType, use: str) -> list[str]:
     return own + [name for inner in code.co_consts if type(inner) is CodeType for name in _named_by(inner, use)]
 
 
-def _cached_calls(one: Any) -> list[CachedCall]:
-    """If this is a cached function of the user's, the calls with plain arguments whose values it holds."""
-    if type(one) is not CACHED_FUNCTION or type(one.__wrapped__) is not FunctionType or not has_own_code(one):
-        return []
-    cache = [part for part in gc.get_referents(one) if type(part) is dict and part is not vars(one)][-1]
-    calls = []
-    for key in list(cache) if len(cache) <= _MOST_CACHED else ():
-        # A key has the arguments, then a bare `object` and each keyword with its value, and then perhaps their types.
-        items = list(key) if type(key) is tuple else [key]
-        while one.cache_parameters()["typed"] and items and type(items[-1]) is type and items[-1] in PLAIN:
-            items.pop()
-        mark = [*map(type, items), object].index(object)
-        args, named = items[:mark], items[mark + 1 :]
-        if PLAIN.issuperset(map(type, args + named)):
-            calls.append(CachedCall(tuple(args), tuple(zip(named[::2], named[1::2], strict=False))))
-    return calls
+def _is_a_getter(one: Any) -> bool:
+    """Whether this is a cached function of the user's that takes no arguments."""
+    if type(one) is not CACHED_FUNCTION or type(function := one.__wrapped__) is not FunctionType:
+        return False
+    return has_own_code(function) and not inspect.signature(function, follow_wrapped=False).parameters
 
 
-def _may_hold_a_setting(call: CachedCall, value: object) -> bool:
+def _is_a_getter_with_a_value(one: Any) -> bool:
     """A package's object that cannot be read, such as a pool, is left for each rank to make."""
-    is_container = isinstance(value, dict | list) or has_own_code(type(value))
-    return is_container or ((is_mutable(value) or not any(call)) and not trace(value, None).unreadable)
+    if not (_is_a_getter(one) and one.cache_info().currsize == 1):
+        return False
+    return isinstance(value := one(), dict | list) or has_own_code(type(value)) or not trace(value, None).unreadable
 
 
-def _fill_cache(cached: Any, call: CachedCall, value: object) -> None:
-    """A cache takes only what its function returns, and can only be emptied as a whole."""
-    entries, function = {one: read(cached, one) for one in _cached_calls(cached)} | {call: value}, cached.__wrapped__
-    before = function.__code__, function.__defaults__, function.__kwdefaults__
-    function.__code__ = (lambda *_, _given, **__: _given).__code__.replace(co_freevars=before[0].co_freevars)
-    cached.cache_clear()
-    for one, given in entries.items():
-        function.__defaults__, function.__kwdefaults__ = None, {"_given": given}
-        read(cached, one)
-    function.__code__, function.__defaults__, function.__kwdefaults__ = before
+def _fill_cache(getter: Any, value: object) -> None:
+    """A cache takes only what its function returns."""
+    function, code = getter.__wrapped__, getter.__wrapped__.__code__
+    function.__code__ = (lambda given: given).__code__.replace(co_freevars=code.co_freevars)
+    function.__defaults__ = (value,)
+    getter.cache_clear()
+    getter()
+    function.__code__, function.__defaults__ = code, None
 
 
 def read(holder: Any, key: Any) -> Any:
     """Raises LookupError, AttributeError or ValueError if the holder has no such variable."""
-    if type(key) is CachedCall:
-        with suppress(Exception):  # the job may never make this call
-            return holder(*key.args, **dict(key.keywords))
-        raise LookupError(key)
+    if key == CACHED and _is_a_getter(holder):
+        return holder()
     if library := library_of(holder):
         return read_statics(library)
     if issubclass(type(holder), type | ModuleType):
@@ -172,8 +152,8 @@ def read(holder: Any, key: Any) -> Any:
 def write(holder: Any, key: Any, value: Any) -> None:
     if library := library_of(holder):
         write_statics(library, value)
-    elif type(key) is CachedCall:
-        _fill_cache(holder, key, value)
+    elif key == CACHED and _is_a_getter(holder):
+        _fill_cache(holder, value)
     elif isinstance(holder, Job):
         object.__setattr__(holder, key, value)  # which a frozen dataclass allows
     elif isinstance(holder, dict | Settings):
@@ -237,9 +217,8 @@ class Survey:
         self.values[name], self.marks[name] = value, Mark.of(name, value, digest)
         if (library := library_of(value)) and self._libraries.setdefault(library._handle, name) == name:
             self._found[*name, STATICS] = read_statics(library)
-        for call in _cached_calls(value):
-            if _may_hold_a_setting(call, cached := read(value, call)):
-                self._found[*name, call] = cached
+        if _is_a_getter_with_a_value(value):
+            self._found[*name, CACHED] = value()
         for one in self._objects[name]:
             self._meet(one)
             if issubclass(type(one), ModuleType):
