@@ -17,3 +17,4 @@ Comparing every global of every loaded module was considered. It makes the calle
 **Still open.** A change to a value that a cached function keeps for some arguments is dropped: `tests/known_issues/test_run.py`. So are a private attribute that a class's own pickling leaves out,
 and an early seed of `random` after which over 12,000 numbers were drawn before Ebbtide's import.
 Comparing each cached value with a new call [destroyed a file](run-replayed-cached-calls.md), and was undone. Without such a call nothing shows a change, and carrying every value would give all blocks the caller's generators and scratch names.
+For the same reason a cached value that the caller drew from a global generator is drawn anew in a block, and differs.
