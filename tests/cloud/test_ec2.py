@@ -117,6 +117,7 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
     words = run.stdout.decode().splitlines()
     assert words[words.index("ebbtide.cloud.ec2.guest") + 1] == str(home / "guest.json")
     assert ("poweroff" in words) != starts
+    assert "--property=User=root" in words[: words.index(spec.python)]
     assert AFTER_REBOOT in words
     after_reboot = subprocess.run(["/bin/sh", tmp_path / "installed"], env={"PATH": str(tools)}, capture_output=True)
     assert after_reboot.stdout.split() == [b"poweroff", b"-f"]

@@ -75,6 +75,7 @@ def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
     start = [
         "systemd-run",
         "--unit=ebbtide-agent",
+        "--property=User=root",  # without a named user, systemd sets no HOME
         "--property=SuccessAction=poweroff-force",
         "--property=FailureAction=poweroff-force",
         "--property=OOMPolicy=continue",  # or one worker's running out of memory stops the whole unit
