@@ -1,6 +1,6 @@
 # A job that held deleted files stopped saving on a crowded host
 
-Status: partly fixed
+Status: fixed
 
 **Found by** `tests/data/test_drawn_operations.py`, twice, while other tests ran on the host. At one of those times they had 720 ranks.
 
@@ -22,9 +22,9 @@ A lost wake-up and the undo journal's syncs were wrong guesses. So was waiting f
 | the same, with 16 of them busy on its core | | 20 s (one run) | 1.3-1.4 s |
 
 **What remains.** The search still reads the status of each process on the host, at about 50 µs each. A list of the job's ranks would spare that, but simulated machines share
-a disk and no such list. Other holders are [sought only for files elsewhere](removed-file-is-parted-from-an-outsider.md). The gap after a costly checkpoint still has no bound:
-the cost here came at every checkpoint, so a bound would have hidden it, and would slow a job whose checkpoints are truly costly.
+a disk and no such list. Other holders are [sought only for files elsewhere](removed-file-is-parted-from-an-outsider.md).
 
-**Test.** `test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job` in `tests/snapshot/test_file_events.py`.
+**The gap.** After one capture of 8 s, a job whose later captures would have been cheap saved nothing for minutes. A checkpoint's processor time now puts the next off by over 60 s only if
+the one before cost as much. A job whose checkpoints are truly costly pays for one more under each coordinator.
 
-**Still open.** That gap: in the simulation, after one capture of 8 s, a job whose later captures would be cheap saves nothing in the next two minutes. `tests/known_issues/test_remainders.py` shows it.
+**Test.** `test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job` in `tests/snapshot/test_file_events.py`, and `test_one_costly_checkpoint_does_not_put_the_next_off_for_minutes`.

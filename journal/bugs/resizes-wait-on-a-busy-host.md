@@ -1,6 +1,6 @@
 # A resize can wait for long on an overloaded host
 
-Status: partly fixed
+Status: fixed
 
 **Found by** two black-box trials, one run each, with about four runnable processes for each core.
 
@@ -9,7 +9,9 @@ Status: partly fixed
 
 **Fix.** Saves that follow each other [no longer starve a shrink](owed-saves-and-handovers-never-come.md).
 
-**Still open.** Neither trial has been reproduced, so their causes are not proved. One way to such a wait remains: a capture that takes over 20 s is thrown away, and made again with twice the time.
-In the simulation, a shrink whose capture takes 25 s ends after 46 s.
+A capture that took over 20 s was also thrown away, and made again with twice the time: in the simulation, a shrink whose capture took 25 s ended after 46 s.
+A refusal does not end a capture, so it now gets 2 minutes once all ranks stand still. A drain still gets 20 s.
 
-**Test.** `tests/known_issues/test_slow_hosts.py` shows that way. Nothing shows the growth that did not come.
+**Not proved.** Neither trial has been reproduced, so these may not have been their causes. Nothing shows the growth that did not come.
+
+**Test.** `test_a_shrink_whose_capture_takes_25_s_ends_within_35_s` in `tests/runtime/test_checkpoint_timing.py`.

@@ -1,12 +1,10 @@
 """Programs that run under their own `mpiexec`, and fail in a rank."""
 
 import subprocess
-import sys
 
 import pytest
 
 from tests.fabric.harness import Ranks
-from tests.launcher.rig import OFTEN, program_spec, run, touching
 
 AMID_A_POLL = """#define _GNU_SOURCE
 #include <dlfcn.h>
@@ -45,13 +43,6 @@ int main() {
     MPI_Win_fence(0, window), MPI_Win_free(&window), MPI_Finalize();
 }
 """
-SAME_START = """import os, sys, time
-started = lambda: open("/proc/self/stat").read().rpartition(")")[2].split()[19]
-before = started()
-while not os.path.exists(sys.argv[1]):
-    time.sleep(0.05)
-    print(started() == before, flush=True)
-"""
 
 
 def succeeds(folder, compiler, text):
@@ -77,11 +68,3 @@ def test_a_long_get_accumulate_of_padded_pairs_has_a_target_with_gaps_under_open
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="MPICH 5 keeps to the standard here")
 def test_a_program_of_an_older_mpich_makes_a_logical_reduction_of_fortrans_integers(tmp_path):
     succeeds(tmp_path, "mpicc.mpich", LOGIC_ON_INTEGERS)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored process has a new start time in /proc")
-def test_a_process_keeps_its_start_time_through_a_move(tmp_path):
-    (case := tmp_path / "case").mkdir()
-    spec = program_spec([sys.executable, "-c", SAME_START, str(stop := tmp_path / "stop")], 2)
-    outcome, _ = run(spec, case, OFTEN, touching(stop))
-    assert b"False" not in b"".join(outcome.printed.values())

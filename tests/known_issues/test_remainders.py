@@ -36,15 +36,6 @@ def test_a_rollback_brings_back_a_removed_hard_link_outside_the_directory(tmp_pa
     expect(link.exists() and link.samefile(mesh), f"it is stale: {job.owners[0].stale_files()}")
 
 
-@known("the gap follows the last capture's cost, with no bound")
-def test_one_costly_checkpoint_does_not_put_the_next_off_for_minutes(tell):  # noqa: F811
-    story = tell(workers=2, upload_s=0.1, cpu_s=8.0, iterations=10_000, is_large=False)
-    story.world.until(lambda: story.times("saved"))
-    story.cpu_s = 0.005
-    story.world.run(120)
-    expect(len(story.times("saved")) > 1, "nothing was saved for two minutes")
-
-
 @known("an upload that outlasts the notice is given up")
 def test_a_job_saves_though_it_is_preempted_more_often_than_it_can_store_a_checkpoint(tell):  # noqa: F811
     story = tell(workers=2, upload_s=200.0, cpu_s=0.005, iterations=10_000, is_large=False)

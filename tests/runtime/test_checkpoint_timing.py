@@ -6,7 +6,8 @@ import pytest
 from ebbtide.launcher import interface as ranks
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.runtime.coordinator import checkpointer
-from tests.runtime.stage import Stage
+from tests.runtime.stage import Stage, six_ranks
+from tests.sim.model_ranks import ModelRanks
 from tests.sim.ring import Ring
 
 
@@ -93,3 +94,13 @@ def test_a_checkpoint_holds_rebalances_for_half_an_interval_at_most(iteration_s)
     due.due_at = due.interval_s
     held = [now for now in times if due.holds_rebalance(now, 1 << 28, iteration_s)]
     assert 0 < len(held) * 0.1 <= due.interval_s / 2 and max(held) < 2 * due.interval_s
+
+
+def test_a_shrink_whose_capture_takes_25_s_ends_within_35_s(monkeypatch):
+    (stage := six_ranks("python", iterations=100_000)).run_to(3)
+    assert stage.run(until=lambda: stage.saved)
+    examine = ModelRanks._examine
+    monkeypatch.setattr(ModelRanks, "_examine", lambda ranks, order: ranks.shell.after(25.0, examine, ranks, order))
+    stage.resize(2)
+    has_shrunk = stage.run(35, until=lambda: stage.report.settled == stage.assignment.number)
+    assert has_shrunk and not stage.notes("hold_refused")

@@ -7,6 +7,7 @@ from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator.program import DEADLOCK_STATUS
 from tests.runtime.stage import six_ranks
+from tests.sim.model_ranks import ModelRanks
 from tests.sim.ring import expected_printout, reference, stored_printout
 
 
@@ -133,6 +134,22 @@ def test_a_program_that_hangs_is_not_saved_in_its_hang():
     stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step) == (2, 150) else 0.1
     stage.run(200)
     assert stage.saves and stage.saved.iteration < stage.report.iteration
+
+
+def test_a_program_that_waits_for_input_is_saved_once_though_the_hold_takes_processor_time(monkeypatch):
+    def examine_at_a_cost(self, order):
+        for memory in self.here.values():
+            memory.busy_s += 0.001
+        examine(self, order)
+
+    stage, examine = six_ranks("program"), ModelRanks._examine
+    monkeypatch.setattr(ModelRanks, "_examine", examine_at_a_cost)
+    stage.habits.cost_s = lambda shell, rank, step: 1e6 if (rank, step) == (0, 10) else 0.1
+    stage.run(3)
+    for _ in range(200):
+        stage.members[0].ranks._tell(ranks.AwaitsInput())
+        stage.run(1)
+    assert len(stage.saves) == 1 and stage.report.iteration == stage.saved.iteration
 
 
 def test_a_program_that_wakes_from_a_long_sleep_has_rounds_and_checkpoints_again():

@@ -555,3 +555,18 @@ def test_a_job_that_is_cancelled_while_it_waits_for_machines_saves_its_copy(tell
     story.world.client.ask("cancel", story.job)
     story.world.until(lambda: story.record.state == "cancelled", within_s=30)
     assert story.record.saved == copy.ref.iteration
+
+
+def test_one_costly_checkpoint_does_not_put_the_next_off_for_minutes(tell):
+    story = tell(workers=2, upload_s=0.1, cpu_s=8.0, iterations=10_000, is_large=False)
+    story.world.until(lambda: story.times("saved"))
+    story.cpu_s = 0.005
+    story.world.run(120)
+    assert len(story.times("saved")) > 1
+
+
+def test_checkpoints_that_stay_costly_keep_to_their_share(tell):
+    story = tell(workers=2, upload_s=0.1, cpu_s=8.0, iterations=10_000, is_large=False)
+    story.world.until(lambda: story.times("saved"))
+    story.world.run(400)
+    assert len(story.times("saved")) == 2

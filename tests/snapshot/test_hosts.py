@@ -8,6 +8,7 @@ import platform
 import resource
 import shutil
 import sys
+import tempfile
 from pathlib import Path
 
 import msgspec
@@ -220,3 +221,15 @@ async def test_without_namespaces_a_moved_rank_stops_by_name_at_an_inheriting_mu
         (run.folder / "gate").touch()
         error = (await run.rank.ended).error
     assert isinstance(error, CannotGoOn) and "priority-inheriting mutex" in str(error)
+
+
+async def error_of_an_unreadable_program(folder):
+    os.chmod(program := shutil.copy("/bin/true", Path(tempfile.mkdtemp(dir=folder), "solver")), 0o111)
+    async with Run("/bin/sh", "-c", program, mode=Mode.PLAIN) as run:
+        return (await run.rank.ended).error
+
+
+@pytest.mark.parametrize("host", ["user"], indirect=True)
+def test_a_program_that_its_user_may_not_read_stops_the_rank_by_name(host, public):
+    error = host.run(error_of_an_unreadable_program, public)
+    assert isinstance(error, CannotGoOn) and "solver cannot be traced" in str(error)

@@ -1,6 +1,7 @@
 """A rank finds nothing changed after a move, or else its new host refuses it."""
 
 import os
+import signal
 import sys
 import threading
 import time
@@ -179,3 +180,30 @@ async def test_a_sleep_that_asks_for_no_remainder_keeps_its_deadline(call, mode)
             await run.restore(*(saved := await run.save()))
             deadlines.add(head.decode(saved[0].head).main_process.threads[0].unfinished.deadline_ns)
         assert len(deadlines) == 1 and latest_ns - 100 * 10**9 < min(deadlines) < latest_ns
+
+
+STARTS_A_CHILD_AFTER_A_MOVE = """
+import signal, subprocess
+def identity(pid):
+    fields = open(f"/proc/{pid}/stat").read().split()
+    return fields[0], fields[3], int(fields[21])
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+own = identity("self")
+print("first", flush=True)
+signal.sigwait([signal.SIGUSR1])
+childs = identity(child := subprocess.Popen(["sleep", "1000"]).pid)
+"""
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_old_and_new_processes_keep_their_start_times(mode):
+    after = "assert (identity(os.getpid()), identity(child)) == (own, childs) and own[2] <= childs[2]"
+    async with Run(
+        sys.executable, "-c", PROGRAM.format(before=STARTS_A_CHILD_AFTER_A_MOVE, after=after), mode=mode
+    ) as run:
+        await run.until_printed(b"first")
+        await run.move()
+        run.rank.signal(signal.SIGUSR1)
+        await run.until_printed()
+        await run.move()
+        await run.finish()

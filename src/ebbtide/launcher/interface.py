@@ -338,6 +338,11 @@ class Printed:
 
 
 @dataclass(frozen=True)
+class AwaitsInput:
+    """A rank is reading standard input that has yet to be written. It is repeated about once a second."""
+
+
+@dataclass(frozen=True)
 class Published:
     """A block has called `emit` or `write`."""
 
@@ -406,6 +411,7 @@ Event = (
     | Fenced
     | MakesFolder
     | Printed
+    | AwaitsInput
     | Published
     | Ended
     | Aborted

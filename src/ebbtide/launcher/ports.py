@@ -20,7 +20,7 @@ from ebbtide.fabric.port import Port
 from ebbtide.job.process.crashes import STACK
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.hooks import HOOKS_FD, Hooks
-from ebbtide.launcher.interface import Printed
+from ebbtide.launcher.interface import AwaitsInput, Printed
 from ebbtide.launcher.settings import Settings
 from ebbtide.launcher.streams import Input, Output
 from ebbtide.snapshot.errors import CannotGoOn
@@ -58,7 +58,7 @@ class Ports:
         self._loop = asyncio.get_running_loop()
         self.hooks, self._on_fabric = hooks, on_fabric
         self.fabric = Port(rank, settings.spec.blocks, saved.fabric)
-        self._has_named_wait = False
+        self._has_named_wait, self._emit = False, background.emit
         self._input = Input(partial(self._read_input, settings, rank), saved.input_offset, background)
         self._outputs = {stream: Output(partial(printed, stream)) for stream in (1, 2)}
         self._stacks = bytearray()  # those that a Python job's rank has written as it crashed, or when asked
@@ -148,7 +148,9 @@ class Ports:
                 if (is_awaited := await self._input.is_awaited()) and was_awaited:
                     raise CannotGoOn(f"rank 0 waits for standard input that {error}") from None
                 was_awaited = is_awaited
-            if next(polls) % NAMED_INPUT_POLLS == 0 and not self._has_named_wait and await self._input.is_awaited():
+            if is_awaited := await self._input.is_awaited():
+                self._emit(AwaitsInput())
+            if next(polls) % NAMED_INPUT_POLLS == 0 and not self._has_named_wait and is_awaited:
                 print("ebbtide: rank 0 waits for standard input from the command that submitted it", file=sys.stderr)
                 self._has_named_wait = True
             await asyncio.sleep(INPUT_POLL_S)

@@ -388,6 +388,7 @@ class Listening(_Message, frozen=True):
 
     probe_id: int
     working: bool  # it is between two stretches of computing, and so may not yet have sent all that it has queued
+    awaits_input: bool = False  # a rank is known to wait for standard input that has yet to be written
 
 
 class AwaitsStore(_Message, frozen=True):

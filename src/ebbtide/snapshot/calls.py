@@ -24,6 +24,7 @@ from ebbtide.snapshot import (
     remapping,
     robust_mutexes,
     seccomp,
+    start_times,
     table,
     timers,
     x86_64,
@@ -66,7 +67,7 @@ def filter_for(tree: Tree) -> bytes:
         stops += [
             cpu_time.stops(tree),
             processors.stops(tree),
-            dict.fromkeys([*remapping.CALLS, *tree.restored_stops], ALWAYS),
+            dict.fromkeys([*remapping.CALLS, *start_times.CALLS, *tree.restored_stops], ALWAYS),
         ]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
@@ -155,6 +156,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         plain.on_call(tree, task, name, registers, paths)
     elif redirected := {path.argument: tree.view.inside(path.host) for path in paths if path.is_redirected}:
         plain.rewrite_paths(tree, task, name, registers, paths, redirected)
+    elif name in start_times.CALLS:
+        start_times.on_open(tree, task, registers, paths[0])
 
 
 def _bind_at_home(tree: Tree, path: NamedPath) -> None:

@@ -1,5 +1,6 @@
 """A rank's monotonic and boot clocks go on from where its image left them, whatever the uptime of its new host."""
 
+import os
 import struct
 import time
 from collections.abc import Mapping
@@ -7,6 +8,7 @@ from collections.abc import Mapping
 from msgspec import Struct
 
 MONOTONIC, BOOT = 1, 7
+TICK_NS = 10**9 // os.sysconf("SC_CLK_TCK")
 MONOTONIC_KINDS = 1, 4, 6  # plain, raw and coarse, which share one offset
 SHIFTED = (*MONOTONIC_KINDS, BOOT)
 
@@ -21,7 +23,8 @@ class Offsets(Struct, frozen=True):
     def continuing(cls, readings_ns: Mapping[int, int]) -> "Offsets":
         """The kinds of monotonic clock drift apart differently on each host, and none of them may go back."""
         behind = {clock: then - time.clock_gettime_ns(clock) for clock, then in readings_ns.items()}
-        return cls(max(behind[clock] for clock in MONOTONIC_KINDS), behind[BOOT])
+        boot_ns = behind[BOOT] + -behind[BOOT] % TICK_NS  # whole ticks, so that the tracer knows what /proc shows
+        return cls(max(behind[clock] for clock in MONOTONIC_KINDS), boot_ns)
 
     def of(self, clock: int) -> int:
         return self.monotonic_ns if clock in MONOTONIC_KINDS else self.boot_ns if clock == BOOT else 0

@@ -5,7 +5,6 @@ does in an inner loop, is patched to call the stub instead, which adds the same 
 """
 
 import ctypes
-import os
 import resource
 import struct
 import time
@@ -38,7 +37,6 @@ STOPS: dict[str, When] = {
 }
 _OF_A_THREAD = 4  # in the id of a CPU clock
 _TIME_FIELDS = 14, 15, 16, 17  # of /proc/PID/stat
-_TICK_NS = 10**9 // os.sysconf("SC_CLK_TCK")
 _POLLS, _POLLS_WITHIN_NS = 100, 100 * 10**6  # so many readings within this much CPU time count as polling
 _STOP_WITHIN_S = 0.05
 
@@ -56,7 +54,7 @@ def used_ns(pid: int) -> int:
 
 def of_ended_ns(pid: int) -> int:
     """What a process that has not been waited for has used, with its own children."""
-    return sum(int(procfs.stat(pid)[field]) for field in _TIME_FIELDS) * _TICK_NS
+    return sum(int(procfs.stat(pid)[field]) for field in _TIME_FIELDS) * clocks.TICK_NS
 
 
 def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> None:
@@ -68,8 +66,8 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> No
         after.result += tree.tick_offset
         if arguments[0]:
             own, system, children = task.read_words(arguments[0], 3)
-            own += task.process.earlier_cpu_ns // _TICK_NS
-            children += task.process.earlier_children_cpu_ns // _TICK_NS
+            own += task.process.earlier_cpu_ns // clocks.TICK_NS
+            children += task.process.earlier_children_cpu_ns // clocks.TICK_NS
             task.write(arguments[0], struct.pack("3q", own, system, children))
 
     def add_to_reading(after: Registers) -> None:

@@ -255,6 +255,7 @@ class Process(Struct, kw_only=True):
     timers: dict[int, PosixTimer] = {}
     adopts_orphans: int = 0
     no_huge_pages: int = 0
+    start_ticks: int = 0  # see `start_times`
 
 
 class Head(Struct, kw_only=True):

@@ -10,10 +10,9 @@ import re
 import signal
 import socket
 import struct
-import tempfile
 from collections.abc import Callable
 
-from ebbtide.snapshot import procfs, seccomp
+from ebbtide.snapshot import procfs, seccomp, start_times
 from ebbtide.snapshot.cpu_time import NOT_FROM_THE_STUB
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.own_kills import READS
@@ -119,14 +118,11 @@ def translated_copy(tree: Tree, task: Task, path: str) -> str | None:
     if found[1] == "status":
         text = _STATUS_IDS.sub(lambda line: translate(line[0]), text)
     elif found[1] == "stat":  # the id, the name in brackets, the state, the parent, the group and the session
-        start, _, rest = text.rpartition(")")
+        start, _, rest = start_times.corrected(tree, int(text.split()[0]), text).rpartition(")")
         text = f"{translate(start, 1)}){translate(rest, 3)}"
     else:
         text = translate(text)
-    with tempfile.NamedTemporaryFile(dir=tree.view.home, delete=False) as copy:
-        copy.write(os.fsencode(text))
-    task.at_return.append(lambda _: os.unlink(copy.name))
-    return copy.name
+    return start_times.copy_to_open(tree, task, text)
 
 
 def _translate_arguments(tree: Tree, task: Task, name: str, registers: Registers) -> None:

@@ -163,6 +163,7 @@ class ProcessNotes(Struct):
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
+    start_ticks: int = 0  # of a restored one; see `start_times`
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
     restored_parent: "ProcessNotes | None" = None  # which inherits both

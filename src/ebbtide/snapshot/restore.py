@@ -112,6 +112,7 @@ def _spawn_process(tree: Tree, leaders: Mapping[int, Task], process: Process, re
     notes = tree.add(task, process.id).process
     notes.program, notes.restored_parent = os.fsdecode(process.program), leaders[process.parent].process
     notes.earlier_cpu_ns, notes.earlier_children_cpu_ns = process.cpu_ns, process.children_cpu_ns
+    notes.start_ticks = process.start_ticks
     _lead(task, process)
     for child in process.ended_children:
         _make_ended_child(tree, task, child)

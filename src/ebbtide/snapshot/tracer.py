@@ -29,7 +29,7 @@ from ebbtide.snapshot import (
     robust_mutexes,
     vdso,
 )
-from ebbtide.snapshot.errors import RankGone, Unsavable
+from ebbtide.snapshot.errors import CannotGoOn, RankGone, Unsavable
 from ebbtide.snapshot.ptrace import AT_SYSCALL, BIRTHS, Event, Task
 from ebbtide.snapshot.setup import Ending
 from ebbtide.snapshot.table import Clone, Refusal, is_usual_clone
@@ -195,7 +195,7 @@ class Tracer:
             pass  # it has been killed, and its end follows
         except Exception as error:  # a call must not run if the tracer could not see to it
             if Task(tid, tree.stops).is_stopped():
-                tree.fail(error)
+                tree.fail(_named(tid, error))
 
     def _on_end(self, tid: int, status: int) -> None:
         tree, code = self.tree, os.waitstatus_to_exitcode(status)
@@ -309,6 +309,17 @@ class Tracer:
         if tree.rewrites_paths:
             task.run_to_syscall()
             plain.on_exec(tree, task)
+
+
+def _named(tid: int, error: Exception) -> Exception:
+    """The kernel hides the memory of a program whose file the user may not read, or that has asked for that."""
+    try:
+        with suppress(FileNotFoundError, ProcessLookupError):
+            name = procfs.read(f"/proc/{tid}/comm").strip()
+            os.readlink(f"/proc/{tid}/cwd")
+    except PermissionError:
+        return CannotGoOn(f"{name} cannot be traced: this user may not read its file, or it has forbidden that")
+    return error
 
 
 def _kill(tid: int) -> bool:

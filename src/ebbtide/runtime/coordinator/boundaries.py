@@ -44,16 +44,16 @@ class Boundaries:
     def is_owed(self, now: float, all_wait: bool) -> bool:
         """Whether a quiet program needs a boundary: for a resize, a stop, or a notice that its machine will end.
 
-        It gets no periodic save, since it may have hung, and a stall must then go back to before that.
+        It gets a periodic save only if it waits for input. Otherwise it may have hung, which a stall must undo.
         Ranks that `all_wait` in MPI are not saved unasked, since a resume should go back to before their deadlock.
         """
-        attempt, holds, base = self._attempt, self._holds, self._checkpointer.base
+        attempt, holds, checkpointer, base = self._attempt, self._holds, self._checkpointer, self._checkpointer.base
         if self._reconfig.pending or attempt.is_suspending(now):
             return True
         if all_wait or holds.unsavable or attempt.program.active_until <= (base.iteration if base else 0):
             return False
         is_due = holds.current is not None or (
-            self._is_called_for(now, self._checkpointer.copied_at, self._checkpointer.store_s)
+            (attempt.program.awaits_input or self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s))
             and self._is_checkpoint_due(now, self._rounds.iteration + 2)
         )
         return is_due and self._rounds.age_s(now) > PROBED_S

@@ -49,6 +49,7 @@ COPY_SHARE = 0.005  # the share of a worker's core that copying and storing its 
 # up cannot shorten that cost, so there the share grows with the speed, as far as the second figure.
 IMAGES_SHARE, MOST_IMAGES_SHARE = 0.02, 0.1
 WANTED_SHARE, THRIFTY_INTERVALS = 0.008, 3  # saving keeps to this smaller share, if a gap of so many intervals suffices
+TRIAL_GAP_S = 60.0  # a checkpoint's processor time puts the next off for longer only if the one before cost as much
 STORE_SHARE = 1 / 3  # the share of the time for which a job may keep the store busy
 COVERED_STORE_SHARE = 0.1  # the same while fast copies cover it, which leaves the store to jobs that are ending
 NOTICE_SHARE = 0.4  # workers are warned this share of the interval ahead, to get memory for their copies
@@ -108,6 +109,7 @@ class Checkpointer:
         self.trouble: Trouble | None = None  # why the store is delaying a call
         self.interval_s = SAVE_EVERY_S / speed
         self._gap_s = 0.0  # from the last checkpoint to `due_at`
+        self._paid_off_s = 0.0  # that of the last checkpoint
         self._postponed_at = self._move_over_at = -math.inf
         self._attempt, self._speed = attempt, speed
         self._keep_from = 0  # as in the directive
@@ -444,7 +446,8 @@ class Checkpointer:
         store_s = 0.0 if self.trouble else max(now - save.began - save.crawled_s - save.files_s, 0.0)
         if store_s:
             self._best_bytes_per_s = max(self._best_bytes_per_s, ref.size_bytes / store_s)
-        self._gap_s = max(self.interval_s, save.paid_off_s, store_s / STORE_SHARE)
+        paid_off_s, self._paid_off_s = min(save.paid_off_s, max(self._paid_off_s, TRIAL_GAP_S)), save.paid_off_s
+        self._gap_s = max(self.interval_s, paid_off_s, store_s / STORE_SHARE)
         self.due_at, self.copied_at, self.store_s = save.began + self._gap_s, save.began, store_s
         self._save, self.base, self.trouble, self.has_final_states = None, manifest, None, ref.stopped
         self._time_saves_between_copies(save)

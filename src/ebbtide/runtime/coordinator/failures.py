@@ -146,6 +146,7 @@ class Failures:
         self.watchdog.answered(sender, answer)
         if isinstance(answer, peer.Listening):
             program.is_quiet &= not answer.working
+            program.awaits_input |= answer.awaits_input
         elif answer.waits and program.is_quiet and program.has_outsider:
             self._attempt.halt(program.early_end())
 

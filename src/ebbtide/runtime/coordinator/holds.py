@@ -23,6 +23,7 @@ from ebbtide.runtime.coordinator.handoff import Wave
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 
 CAPTURE_S = 20.0  # the time allowed for a capture. It doubles after each miss, since a drain may have much to send
+READING_S = 120.0  # at least this is allowed once all ranks stand still, since a refusal would not end their reading
 OPEN_S = 2.0  # the longest that captured ranks wait for a new worker to open their placement
 REFUSED_SHARE = 0.02  # the share of a job's time that refused holds may take
 LONGEST_RETRY_S = 60.0
@@ -128,10 +129,10 @@ class Holds:
             self.unsavable = None if hold.images else self.unsavable
         elif now > hold.answered_at + OPEN_S:
             self._refuse(now, hold, f"tasks {sorted(placement.unopened)} were not ready for their ranks in time")
-        elif hold.unanswered and now > hold.began + self._capture_s:
+        elif hold.unanswered and now > hold.began + (limit_s := max(self._capture_s, READING_S * (not hold.running))):
             late = sorted(hold.unanswered)
-            self._refuse(now, hold, f"the ranks of tasks {late} did not come to rest in {self._capture_s:g} s")
-            self._capture_s *= 2
+            self._refuse(now, hold, f"the ranks of tasks {late} did not come to rest in {limit_s:g} s")
+            self._capture_s = 2 * limit_s
 
     def add(self, now: float, task: int, answer: peer.PlacementOpen | peer.Still | peer.Held) -> bool:
         """Takes a worker's answer. Returns False if it is stale, or if others are still awaited."""

@@ -22,6 +22,7 @@ class ProgramRun:
         self.abort: Ending | None = None  # why the program is cut short
         self.is_quiet = False  # no rank has got further since the last round began, so the present one does not end
         self.active_until = 0  # the boundary after the last round in which a rank got further
+        self.awaits_input = False  # a rank has been seen to wait for standard input, and none has got further since
         self.statuses: dict[int, int] = {}  # of the ranks that have ended
         self.has_outsider = False  # one of them never used MPI, so nothing of its own can still be on its way
 
@@ -34,6 +35,7 @@ class ProgramRun:
         return self.abort or Ending(status, cause)
 
     def add(self, done: Done) -> None:
+        self.awaits_input &= not done.progressed
         self.statuses |= done.statuses
         self.has_outsider |= bool(done.outsiders)
 

@@ -14,6 +14,7 @@ hold. No round ends before the worker has all its ranks, and has attached them.
 The clock only times moves and dates output. No decision depends on it.
 """
 
+import math
 from collections.abc import Callable, Mapping
 from enum import Enum, auto
 
@@ -44,6 +45,7 @@ from ebbtide.store.manifest import Piece
 
 DESCRIBE_EVERY = 8  # rounds between reports of the ranks' partners and sizes
 MOST_STALE_FILES = 3  # that one worker names
+SETTLING_S = 1.0  # after a hold, ranks use processor time to take their placement
 MOST_WAITS = 4  # that one worker names when its ranks are blocked
 
 
@@ -88,6 +90,8 @@ class Worker:
         self._ended_round = peer.SETUP  # the last of a program's rounds that the coordinator has ended
         self._describe_at = peer.SETUP
         self._activity: tuple[object, ...] = ()  # the ranks' counts, when they were last read
+        self._was_quiet = self._awaits_input = False  # in the last round; since the ranks last got further
+        self._disturbed_until: float | None = None  # a hold of quiet ranks makes them use processor time
         self._has_progressed = False  # in this round
         self._fenced: dict[int, peer.AtFence] = {}  # by rank
         self._passed: ranks.PassFence | None = None  # the last fence, for a rank that was on its way here just then
@@ -147,8 +151,11 @@ class Worker:
                 self._order(ranks.Open(number, owners, {task: self._places[task].machine for task in set(owners)}))
             case peer.Attach(number, contacts):
                 self._is_attached, self._awaits_first_attach, self._hold = True, False, None
+                if self._disturbed_until:
+                    self._disturbed_until = self._clock() + SETTLING_S
                 self._order(ranks.Attach(number, contacts))
             case peer.Hold():
+                self._disturbed_until = math.inf if self._was_quiet else None
                 self._capture(message)
             case peer.AllStill(number) if self._hold and self._hold.number == number:
                 self._order(ranks.Examine())
@@ -219,6 +226,8 @@ class Worker:
             case ranks.Printed():
                 self._has_progressed = True
                 self._out.append(Show(self._unsaved.add_printed(event, self._clock())))
+            case ranks.AwaitsInput():
+                self._awaits_input = True
             case ranks.Published(record):
                 self._unsaved.add_emitted(record)
             case ranks.Ended(rank):
@@ -401,6 +410,7 @@ class Worker:
         on_core = {"spans": usage.spans, "work_s": round(usage.on_core_s, 6)}
         self._out.append(Note("computed", {"iteration": self.iteration, "epoch": self.epoch.number, **on_core}))
         self._tell_coordinator(done)
+        self._was_quiet = not done.progressed
         self.state, self._has_progressed = State.ASKING if stop else State.BETWEEN, False
 
     def _with_description(self, done: peer.Done, usage: ranks.Usage) -> peer.Done:
@@ -412,7 +422,10 @@ class Worker:
     def _read_activity(self) -> ranks.Activity:
         activity = self._readings.activity()
         counts = activity.sent, activity.received, activity.busy_s
-        self._has_progressed |= counts != self._activity
+        if counts[:2] != self._activity[:2] or (counts != self._activity and not self._disturbed_until):
+            self._has_progressed, self._awaits_input = True, False
+        if self._clock() > (self._disturbed_until or 0):
+            self._disturbed_until = None
         self._activity = counts
         return activity
 
@@ -427,7 +440,8 @@ class Worker:
             waits = [] if has_finished else list(activity.waits[:MOST_WAITS])
             blocked = peer.Blocked(probe.probe_id, activity.sent, activity.received, waits, activity.received_bytes)
             self._out.append(Send([sender], blocked))
-        self._out.append(Send([sender], peer.Listening(probe.probe_id, is_running and self._has_progressed)))
+        answer = peer.Listening(probe.probe_id, is_running and self._has_progressed, self._awaits_input)
+        self._out.append(Send([sender], answer))
 
     def _report_after_moves(self) -> None:
         """Only all ranks' notes on their files tell whether a failure is the job's own, and a rank's move with it.

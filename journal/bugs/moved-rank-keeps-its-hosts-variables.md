@@ -1,0 +1,13 @@
+# A moved rank keeps its first host's variables
+
+Status: open
+
+**Found by** [a test of a faulty machine](bad-machine-test-misses-its-fault.md), whose fault followed the job. An independent tester (a model) noted that the manual did not say so.
+
+**How it shows.** `HOME`, proxies and `XDG_*` stay those of the host on which the rank began. Where hosts differ, it may then use a folder or a proxy that its new host lacks.
+
+**Cause.** A process has its variables in its own memory.
+
+**No fix is possible** in general. Python, shells and libraries copy the values at their start, so replacing the C library's table would leave one process with two values for each.
+
+**Test.** `tests/known_issues/test_ranks.py`.

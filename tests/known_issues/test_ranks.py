@@ -1,0 +1,117 @@
+"""Limits of a rank that the design admits."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from ebbtide import JobError
+from ebbtide.protocol.api import LimitsChange
+from ebbtide.snapshot.errors import Unsavable
+from tests.cloud.hosts import open_site
+from tests.conftest import eventually
+from tests.control.world import World
+from tests.fabric.harness import run_ranks
+from tests.fabric.puppets import Puppets
+from tests.known_issues.shown import Shown, expect
+from tests.launcher.rig import build, program_spec, run
+from tests.snapshot.rig import Run
+
+PRINTS_ITS_MEMORY = """#include <mpi.h>
+#include <stdio.h>
+int main() {
+    long pages, of_files;
+    MPI_Init(0, 0), MPI_Barrier(MPI_COMM_WORLD);
+    if (fscanf(fopen("/proc/self/statm", "r"), "%*d %ld %ld", &pages, &of_files)) printf("%ld", 4 * (pages - of_files));
+    MPI_Finalize();
+}
+"""
+READS_A_VARIABLE = """
+import ebbtide, os, time
+
+class Reads(ebbtide.Job):
+    blocks = 1
+    def __init__(self, gate): self.gate = gate
+    def setup(self, block): return 0
+    def step(self, block, state): time.sleep(0.1); return os.path.exists(self.gate)
+    def result(self, block, state): return os.environ["XDG_DATA_HOME"]
+"""
+
+
+def known(reason):
+    return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
+
+
+@pytest.fixture
+def program(tmp_path):
+    (source := tmp_path / "program.c").write_text(PRINTS_ITS_MEMORY)
+    build(source, tmp_path / "program")
+    return tmp_path / "program"
+
+
+@known("a machine's ranks all write to one ring of the receiver's")
+def test_a_rank_that_is_stopped_amid_a_send_holds_up_no_other_sender():
+    with Puppets(3) as ranks:
+        ranks.place([0, 0, 0])
+        unreadable = "__import__('mmap').mmap(-1, 4096, prot=0)"
+        ranks.tell(0, f"library.signal(11, library.pause), world.Send([{unreadable}, MPI.BYTE], 1)")
+        ranks.wait_until(lambda: Path(f"/proc/{ranks.pids[0]}/syscall").read_text().startswith("34 "))  # pause
+        ranks.ask(2, "world.send(5, 1)")
+        ranks.tell(1, "world.recv(source=2)")
+        ranks.serve(1)
+        expect(ranks.has_answer(1), "rank 2's message waits behind rank 0's")
+
+
+@known("MPICH's table of addresses has room for UCX's")
+def test_a_rank_of_mpich_takes_under_1_kib_for_each_other_rank(program):
+    few, many = (min(map(int, run_ranks([program], count))) for count in (2, 66))
+    expect(many - few < 64, f"{few} KiB in a job of 2, and {many} in one of 66")
+
+
+@known("a tool that is meant to run alone looks like a solver that has lost its variables")
+def test_a_script_may_run_a_tool_that_is_linked_to_mpi_with_no_environment(program):
+    try:
+        run(program_spec(["sh", "-c", "env -i UCX_TLS=self ./program"], 2), program.parent)
+    except JobError as error:
+        expect("separate one-rank program" not in str(error), str(error))
+        raise
+
+
+@known("an open file in /proc has a state that cannot be read")
+async def test_a_rank_is_saved_while_it_reads_proc_as_ps_does():
+    async with Run("/bin/sh", "-c", "exec 3< /proc/uptime; echo ready; exec sleep 1000") as rank:
+        await rank.until_printed()
+        with suppress(Unsavable):
+            await rank.save()
+            return
+        raise Shown("it was refused")
+
+
+@known("a connection cannot be saved, and a limit must hold")
+def test_a_job_that_cannot_be_saved_loses_no_work_at_its_limit():
+    job = (world := World()).start(2)
+    world.until(lambda: world.status(job).saved)
+    world.coordinator(job).unsavable = "rank 1 has a socket"
+    world.run(60)
+    reached = world.status(job).iteration
+    world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100))
+    world.until(lambda: world.status(job).state == "suspended", 500)
+    expect(world.status(job).saved >= reached, f"it is back at {world.status(job).saved}, from beyond {reached}")
+
+
+@known("a process has its variables in its own memory")
+def test_a_moved_rank_has_its_new_hosts_variables(start_cluster, tmp_path):
+    with open_site(start_cluster, tmp_path) as site:
+        (source := tmp_path / "job" / "reads.py").write_text(READS_A_VARIABLE)
+        client, gate, first = site.client, tmp_path / "gate", site.host("first", {"XDG_DATA_HOME": "/first"})
+        job = client.submit(f"{source}:Reads", {"gate": str(gate)}, workers=1, policy="fixed").id
+        eventually(lambda: client.job(job).saved, 200)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended", 200)
+        first.terminate()
+        first.wait()
+        site.host("second", {"XDG_DATA_HOME": "/second"})
+        gate.touch()
+        client.resume(job)
+        assert client.wait(job, 200).state == "completed"
+        expect((found := client.result(job)) == "/second", f"it has {found}")
