@@ -12,6 +12,6 @@ Forked processes, and the file's end in an append, had the same fault.
 **Cost.** With four threads, a write of one byte takes 78 to 96 µs, against 57 to 59. With one it takes 59 to 70, against 55 to 69 (three runs each).
 
 **Still open.** A seek or a read by another thread can move the position in that same moment. Where such a program's bytes land is a race under `mpiexec` too, but here the save may miss them.
-Seeing it would take a second stop at every write.
+It could be seen afterwards, but the bytes that a rollback needs are gone by then. Preventing it takes a stop at every seek and read.
 
 **Test.** `test_each_of_several_writes_at_once_through_one_descriptor_is_told_with_its_own_range` in `tests/snapshot/test_file_events.py`. What is open is in `tests/known_issues/test_raced_position.py`.

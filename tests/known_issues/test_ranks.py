@@ -1,5 +1,6 @@
 """Limits of a rank that the design admits."""
 
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +16,9 @@ from tests.fabric.harness import run_ranks
 from tests.fabric.puppets import Puppets
 from tests.known_issues.shown import Shown, expect
 from tests.launcher.rig import build, program_spec, run
+from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
+from tests.snapshot.test_hosts import error_of_an_unreadable_program
 
 PRINTS_ITS_MEMORY = """#include <mpi.h>
 #include <stdio.h>
@@ -115,3 +118,10 @@ def test_a_moved_rank_has_its_new_hosts_variables(start_cluster, tmp_path):
         client.resume(job)
         assert client.wait(job, 200).state == "completed"
         expect((found := client.result(job)) == "/second", f"it has {found}")
+
+
+@known("the kernel hides its memory from the tracer")
+def test_a_rank_runs_a_program_that_its_user_may_not_read():
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        Path(folder).chmod(0o777)
+        expect(not (error := HOSTS["user"].run(error_of_an_unreadable_program, folder)), str(error))

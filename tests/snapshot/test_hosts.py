@@ -1,6 +1,7 @@
 """Hosts differ: in what they allow, in their files and processors, and in how long they have been up."""
 
 import asyncio
+import ctypes
 import errno
 import fcntl
 import os
@@ -233,3 +234,18 @@ async def error_of_an_unreadable_program(folder):
 def test_a_program_that_its_user_may_not_read_stops_the_rank_by_name(host, public):
     error = host.run(error_of_an_unreadable_program, public)
     assert isinstance(error, CannotGoOn) and "solver cannot be traced" in str(error)
+
+
+async def output_as_a_member_of_a_project(script):
+    os.setgroups([5000]), os.setgid(4321), os.setuid(4321)
+    ctypes.CDLL(None).prctl(4, 1)  # PR_SET_DUMPABLE
+    tempfile.tempdir = "/tmp"
+    async with Run("/bin/sh", "-ec", script) as run:
+        return await run.finish()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it changes its groups")
+@pytest.mark.parametrize("host", ["root"], indirect=True)
+def test_a_rank_has_all_its_users_groups(host):
+    script = "echo 0 > a; chgrp 5000 a; sed -i s/0/1/ a; cp -p a b; cp a c; ! chgrp -f 5001 c; stat -c %g a b c; id -G"
+    assert host.run(output_as_a_member_of_a_project, script).split() == ["5000", "5000", "4321", "4321", "5000"]

@@ -10,6 +10,7 @@ from ebbtide.snapshot import (
     cpu_time,
     crossing,
     file_calls,
+    groups,
     interrupted,
     listings,
     lost_programs,
@@ -74,6 +75,8 @@ def filter_for(tree: Tree) -> bytes:
     stops.append(dict.fromkeys([*_STATS, "getdents64"], ALWAYS))
     if tree.plain:
         stops.append(plain.FROM_THE_START)
+    if tree.hidden_groups:
+        stops.append({"getgroups": ALWAYS})
     if tree.translates_ids:
         stops += [plain.ONCE_RESTORED, plain_ids.STOPS]
     return seccomp.program(*stops)
@@ -152,6 +155,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         task.if_it_succeeds(lambda _: _correct_status(tree, task, name, arguments[_STATS[name]]))
     elif seccomp.holds(cpu_time.STOPS.get(name, ()), arguments):
         cpu_time.on_call(tree, task, name, arguments)
+    if tree.hidden_groups:
+        groups.on_call(task, name, arguments, paths, tree.hidden_groups)
     if tree.plain:
         plain.on_call(tree, task, name, registers, paths)
     elif redirected := {path.argument: tree.view.inside(path.host) for path in paths if path.is_redirected}:

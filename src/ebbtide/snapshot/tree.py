@@ -58,6 +58,7 @@ class Tree:
         self.plain = setup.mode is Mode.PLAIN
         self.rewrites_paths = self.plain or bool(setup.stand_in or setup.temporary)
         self.watches_reads = bool(setup.watcher and setup.watcher.watches_reads)
+        self.hidden_groups = set() if self.plain or not os.geteuid() else set(os.getgroups()) - {os.getegid()}
         self.stops = Stops()
         self.tasks: dict[int, Task] = {}  # by the host's ids, and without process 1
         self.view = View(setup, self.host_id, self.tasks)

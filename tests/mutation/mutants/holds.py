@@ -45,7 +45,7 @@ MUTANTS = [
         "drain-unbounded",
         "A drain that cannot end is called off",
         SAVING + "a_drain_that_cannot_end_is_called_off",
-        (HOLDS, "elif hold.unanswered and now > hold.began + self._capture_s:", "elif False:"),
+        (HOLDS, "elif hold.unanswered and now > hold.began + limit_s:", "elif False:"),
     ),
     mutant(
         "held-for-newcomer",

@@ -115,6 +115,7 @@ class Holds:
         hold = self.current
         if hold is None or (placement := self._open_for(hold)) is None:
             return
+        limit_s = self._capture_s if hold.running else max(self._capture_s, READING_S)
         if hold.stage is Stage.PLANNED and may_capture:
             hold.stage, hold.began, hold.unanswered = Stage.CAPTURING, now, set(hold.layout.members)
             hold.running = set(hold.layout.members)
@@ -129,7 +130,7 @@ class Holds:
             self.unsavable = None if hold.images else self.unsavable
         elif now > hold.answered_at + OPEN_S:
             self._refuse(now, hold, f"tasks {sorted(placement.unopened)} were not ready for their ranks in time")
-        elif hold.unanswered and now > hold.began + (limit_s := max(self._capture_s, READING_S * (not hold.running))):
+        elif hold.unanswered and now > hold.began + limit_s:
             late = sorted(hold.unanswered)
             self._refuse(now, hold, f"the ranks of tasks {late} did not come to rest in {limit_s:g} s")
             self._capture_s = 2 * limit_s
