@@ -11,7 +11,7 @@ Status: fixed
 **Fix.** The record counts them. After three the job turns from its fast copy to its checkpoint, and after three more to its older checkpoint. It pauses between the tries, holding no machine,
 and fails at the sixth try of a checkpoint. Every machine that has refused it is used last. The newer checkpoint stays in the store until the job has passed it.
 
-A resume begins with the checkpoint that was tried last. Beginning with the newer would lose less, but a try of the older has already taken
-the job's outside files back to that one. At first the job turned forward again, and a tester (a model) showed that this lost rows of an outside log.
+A try of the older checkpoint takes the job's outside files back to that one, so [only a job with none turns forward again](failed-restore-costs-the-newest-save.md).
+At first every job turned forward again, and a tester (a model) showed that this lost rows of an outside log.
 
 **Tests.** `tests/control/test_failed_restores.py`.

@@ -1,5 +1,7 @@
 """A job whose ranks cannot be restored tries its older work, and then fails by name. A failed ending keeps its work."""
 
+import pytest
+
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.control import Broken, CopyRef
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
@@ -20,7 +22,7 @@ def fail_restores(world, job, unfit):
         world.take_over()
 
 
-def suspended_with(world, monkeypatch, unfit):
+def suspended_with(world, monkeypatch, unfit, **more):
     job = world.start()
     world.until(lambda: world.status(job).saved == 30)
     kind = type(world.coordinator(job))
@@ -30,7 +32,7 @@ def suspended_with(world, monkeypatch, unfit):
 
     def restore(coordinator, now, directive):
         if coordinator.iteration in unfit and not coordinator._load.iterations:
-            coordinator.broken = Broken("rank 0 cannot be restored: table.bin has changed", unrestored=True)
+            coordinator.broken = Broken("rank 0 cannot be restored: table.bin has changed", unrestored=True, **more)
         else:
             iterate(coordinator, now, directive)
 
@@ -48,7 +50,9 @@ def test_it_goes_on_from_the_older_checkpoint(world, monkeypatch):
 
 
 def test_it_fails_by_name_with_no_machine_and_keeps_both_checkpoints(world, monkeypatch):
-    job = suspended_with(world, monkeypatch, unfit := {30, 31})
+    job = suspended_with(world, monkeypatch, unfit := {30, 31}, has_outside_files=True)
+    assert fail_restores(world, job, unfit) == [31] * 6
+    world.commands.resume(world.now, world.key(), job)
     assert fail_restores(world, job, unfit) == [31, 31, 31, 30, 30, 30]
     assert "table.bin" in world.status(job).error and not world.tasks(job)
     world.commands.resume(world.now, world.key(), job)
@@ -58,6 +62,23 @@ def test_it_fails_by_name_with_no_machine_and_keeps_both_checkpoints(world, monk
     world.commands.resume(world.now, world.key(), job)
     assert fail_restores(world, job, unfit) == [30]
     world.until(lambda: world.status(job).saved == 35)
+
+
+@pytest.mark.parametrize("more", [{}, {"has_outside_files": True}])
+def test_a_cause_that_fails_every_checkpoint_costs_no_saved_work_once_it_is_mended(more, world, monkeypatch):
+    job = suspended_with(world, monkeypatch, unfit := {30, 31}, **more)
+    assert (30 in fail_restores(world, job, unfit)) == (not more)
+    unfit.clear()
+    world.commands.resume(world.now, world.key(), job)
+    assert fail_restores(world, job, unfit) == [31]
+
+
+def test_a_mount_that_comes_half_a_minute_late_costs_no_saved_work(world, monkeypatch):
+    job = suspended_with(world, monkeypatch, unfit := {30, 31})
+    world.run(30)
+    unfit.clear()
+    world.until(lambda: world.status(job).saved == 35, 120)
+    assert world.core.jobs[job].record.restore.iteration == 31
 
 
 def test_a_fast_copy_has_tries_of_its_own(world, monkeypatch):

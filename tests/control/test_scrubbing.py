@@ -5,9 +5,13 @@ from unittest import mock
 
 import pytest
 
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.shell import scrubber
 from ebbtide.store.blobs import BlobsError
+from ebbtide.store.notices import give_notice
 from ebbtide.store.redundancy import COPY_SUFFIX, write_document
+from ebbtide.store.removed_files import Access, RemovedFile, keep_removed
+from ebbtide.store.trees import Entry
 from tests.control.test_archive import archive, ended
 from tests.control.world import World
 
@@ -54,3 +58,15 @@ def test_a_scrub_mends_a_running_jobs_piped_input_though_one_copy_cannot_be_read
     monkeypatch.setattr(world.blobs, "get", get)
     asyncio.run(scrub_one_round(world))
     assert second + COPY_SUFFIX in world.blobs.objects
+
+
+def test_a_scrub_mends_removed_files_notices_and_the_record_of_a_stopped_job(monkeypatch):
+    monkeypatch.setattr(scrubber, "REST", 0)
+    job, entry = (world := World()).core.jobs[world.start()], Entry(b"/data/only-copy", 0o100644)
+    keep_removed(world.blobs, job.full_id, (1, 0), RemovedFile(entry, Access(0, 0, {})), [b"data"])
+    give_notice(world.blobs, job.full_id, (1, 0), entry)
+    Catalogue(world.blobs).store_stopped(world.core.archiver.as_stopped(world.now, job))
+    sound = set(world.blobs.objects)
+    world.blobs.delete(spares := [key for key in sound if key.endswith((COPY_SUFFIX, ".p0"))])
+    asyncio.run(scrub_one_round(world))
+    assert len(spares) == 4 and set(world.blobs.objects) == sound

@@ -219,6 +219,7 @@ class Broken(Struct, frozen=True):
     is_missing: bool = False  # with `damaged`: that checkpoint may yet come back
     lost_copy: bool = False  # `CopyPlan.restore` cannot be read: begin from the saved checkpoint
     unrestored: bool = False  # the attempt has read its ranks, but could not bring them back. It comes with `output`
+    has_outside_files: bool = False  # with `unrestored`: a try of an older checkpoint would undo changes to such files
 
 
 class Loss(Struct, frozen=True):

@@ -74,6 +74,13 @@ class SavedTree(Struct, frozen=True, array_like=True):
         data = reader.read(self.listing) if isinstance(self.listing, Span) else self.listing
         return msgspec.msgpack.decode(zlib.decompress(data), type=list[Entry]) if data else []
 
+    @property
+    def may_list_outside_changes(self) -> bool:
+        if self.rank != ELSEWHERE or not self.listing or isinstance(self.listing, Span):
+            return self.rank == ELSEWHERE and bool(self.listing)
+        entries = msgspec.msgpack.decode(zlib.decompress(self.listing), type=list[Entry])
+        return not all(entry.is_only_held for entry in entries)
+
     def results(self, reader: ChunkReader) -> list[Entry]:
         """The entries that the job's user gets."""
         return [entry for entry in self.entries(reader) if not _NO_RESULT.match(entry.path)]

@@ -28,7 +28,7 @@ PROMPT_STARTS = 3
 MOST_FAILED_STARTS = 12  # the pauses between them add up to 8.5 minutes
 MOST_BREAKDOWNS = 40  # the pauses between them add up to 5 minutes
 RESTORE_TRIES = 3  # of one checkpoint or fast copy, before the job turns to the next
-MOST_FAILED_RESTORES = 2 * RESTORE_TRIES  # of its checkpoints. The pauses between them add up to a minute
+MOST_FAILED_RESTORES = 2 * RESTORE_TRIES  # of its checkpoints. The pauses between them add up to 72 s
 _SAVE_SOONER = 4  # each further broken attempt divides the time to the next checkpoint by this
 _MOST_DIVISIONS = 4
 
@@ -79,8 +79,10 @@ def delay_s(record: JobRecord, speed: float) -> float:
     """The real seconds for which the job waits, holding no machine, before its next attempt."""
     if record.failed_starts > PROMPT_STARTS:  # not shortened by `speed`, since hosts are mended in real time
         return 2.0 ** (record.failed_starts - PROMPT_STARTS)
+    if record.failed_restores == RESTORE_TRIES - 1 and not record.copy:  # a mount may be late, and a save is at stake
+        return LONGEST_DELAY_S
     if record.failed_restores > 1:
-        return 2.0**record.failed_restores
+        return 4.0
     return min(max(record.setbacks - PROMPT_RETRIES, 0) * DELAY_STEP_S, LONGEST_DELAY_S) / speed
 
 

@@ -382,6 +382,7 @@ class Job:
         if not self.record.only_saves:
             self.restarts.former_slots = dict(self.tasks.member_slots or self.tasks.held)
         self.record.only_saves = False
+        self.record.may_turn_back &= not self.has_tasks or bool(self.attempt.broken and self.attempt.broken.unrestored)
         self.tasks.free_all(now)
         self.attempt = Attempt()
         self.expect_report(None)

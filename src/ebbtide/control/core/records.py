@@ -178,6 +178,8 @@ class JobRecord(Record):
     unrestored: CheckpointRef | None = None  # a newer checkpoint that could not be restored, until the job passes it
     only_saves: bool = False  # its attempt runs no rank, and saves its fast copy while the job waits for machines
     breakdowns: int = 0  # attempts since it last made progress that machines broke, though none of them was lost
+    may_turn_back: bool = False  # to `unrestored`, since no later attempt has run or has undone anything
+    may_give_up: CheckpointRef | None = None  # it has failed over this one, and was told that a resume may give it up
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:

@@ -95,7 +95,7 @@ class SavedWork:
     def add(self, ref: CheckpointRef) -> None:
         record = self._record
         record.checkpoints = [*(old for old in record.checkpoints if old.iteration < ref.iteration), ref][-2:]
-        record.saved = max(record.saved or 0, ref.iteration)
+        record.saved, record.may_turn_back = max(record.saved or 0, ref.iteration), False
         if record.copy and record.copy.ref.rank < ref.rank:  # one of the same boundary is quicker to restore
             record.copy = None
         if record.set_aside and (ref.final or ref.iteration >= record.set_aside.iteration):
@@ -105,19 +105,28 @@ class SavedWork:
         if record.unrestored and (ref.final or ref.iteration >= record.unrestored.iteration):
             record.unrestored = None
 
-    def turn_to_other(self, output: bytes) -> CheckpointRef | None:
+    def turn_to_other(self, broken: Broken) -> CheckpointRef | None:
         """The resume point cannot be restored. Makes the job's older checkpoint its resume point, if it has one.
 
-        The job never turns forward again, since a try of the older one takes its files elsewhere back to that.
+        A try of that takes the job's files elsewhere back for good. So a job that has any turns only at a resume.
         """
         record = self._record
-        if len(record.checkpoints) < 2:
+        if len(record.checkpoints) < 2 or (broken.has_outside_files and record.may_give_up != self.resume_point):
             return None
         newest = record.checkpoints.pop()
+        record.may_turn_back = not (broken.has_outside_files or record.unrestored)
         record.unrestored = record.unrestored or newest
-        self.keep_output(newest.iteration, output)
+        self.keep_output(newest.iteration, broken.output)
         record.copy = None
         return self.resume_point
+
+    def turn_back(self) -> CheckpointRef | None:
+        """The older checkpoint has failed too, so the cause lies elsewhere, and a resume begins from the newer."""
+        record = self._record
+        if newer := record.unrestored if record.may_turn_back else None:
+            record.checkpoints.append(newer)
+            record.unrestored = None
+        return newer
 
     def lose_copy(self) -> None:
         self._record.copy = None

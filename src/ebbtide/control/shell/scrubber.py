@@ -6,6 +6,7 @@ Nothing is recorded. Each leader begins a round of its own, in a random order, s
 import asyncio
 import logging
 import random
+import re
 import threading
 import time
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.mapped_files import PACKS, scrub_entries
 from ebbtide.store.redundancy import DamagedError, original
+from ebbtide.store.removed_files import removed_since
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.tree import Root, Tree
 
@@ -28,6 +30,7 @@ RETRY_S = 3600.0
 REST = 19  # times as long as it has worked, so it takes a twentieth of one connection and of one core
 _LONGEST_REST_S = 60.0
 _NAMED_JOBS = 5
+_DOCUMENT = re.compile("jobs/[^/]+/(stdin/|removed/|elsewhere/|stopped-)")
 
 log = logging.getLogger(__name__)
 
@@ -131,9 +134,12 @@ class Scrubber:
         for ref in reversed(stored.checkpoints):  # these first, since a job that runs soon replaces them
             scrub.checkpoint(ref, with_images=stored.may_run_again)
         scrub.bundle(stored.code_key, stored.code_checksum)
-        piped_input = sorted(set(map(original, self._blobs.keys(f"jobs/{stored.full_id}/stdin/"))))
-        for key in *stored.documents, *piped_input:
+        listed = map(original, self._blobs.keys(f"jobs/{stored.full_id}/"))
+        for key in sorted({*stored.documents, *filter(_DOCUMENT.match, listed)}):
             scrub.document(key)
+        scrub.streams(
+            span for _, file in removed_since(self._blobs, stored.full_id, (0, 0)) for span in file.entry.spans
+        )
         if stored.may_run_again:
             scrub_entries(scrub, self._blobs, stored.full_id)
         for links in stored.kept_output:

@@ -206,6 +206,12 @@ def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
     """After a few, the job turns from its copy to its checkpoint, and then to its other one."""
     record = job.record
     record.failed_restores += 1
+    if record.failed_restores >= backoff.MOST_FAILED_RESTORES:
+        if newer := job.work.turn_back():
+            job.outbox.note("turned_to", job=job.id, **structs.asdict(newer))
+        elif len(record.checkpoints) > 1:
+            record.may_give_up, older = record.restore, record.checkpoints[0].iteration
+            job.log.event(now, "rollback", f"if a resume fails likewise, it and its files go back to iteration {older}")
     if record.failed_restores != backoff.RESTORE_TRIES:
         return
     tried = f"of iteration {record.iteration} could not be restored in {backoff.RESTORE_TRIES} attempts"
@@ -214,7 +220,7 @@ def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
         job.work.lose_copy()
         record.failed_restores = 0
         job.log.event(now, "rollback", f"its fast copy {tried}, so it goes back to its saved work")
-    elif other := job.work.turn_to_other(broken.output):
+    elif other := job.work.turn_to_other(broken):
         job.outbox.note("turned_to", job=job.id, **structs.asdict(other))
         job.log.event(now, "rollback", f"its checkpoint {tried}, so it tries that of iteration {other.iteration}")
 
