@@ -8,6 +8,7 @@ import pytest
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.cloud.ec2.launch import GuestSettings
 from ebbtide.cloud.simulated import messages
+from ebbtide.control.core import records
 from ebbtide.control.core.sizing import Sizing
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.agent_settings import Settings
@@ -40,3 +41,10 @@ def test_what_a_stored_replayed_job_imports_is_there(name):
 @pytest.mark.parametrize("kind", [GuestSettings, Settings, messages.Launch, messages.Boot])
 def test_a_cloud_that_was_started_before_an_upgrade_can_start_agents(kind):
     assert "enlistment" in [field.encode_name for field in msgspec.structs.fields(kind)]
+
+
+def test_a_release_that_would_pass_over_todays_fields_refuses_the_records(monkeypatch):
+    data = records.encode(records.ClockRecord())
+    monkeypatch.setattr(records, "FORMAT", 3)  # as in 0.5.0 and ed243df4
+    with pytest.raises(ValueError, match="reads formats 1 to 3"):
+        records.decode(records.CLOCK, data, records.ClockRecord)

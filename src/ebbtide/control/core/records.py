@@ -54,7 +54,7 @@ from ebbtide.protocol.api import (
 from ebbtide.protocol.control import Assignment, Blame, CopyRef, Role
 from ebbtide.scheduler.plan import Ground
 
-FORMAT = 3  # earlier formats lack some fields, and are read with their defaults
+FORMAT = 4  # earlier formats lack some fields, and are read with their defaults
 CLUSTER = "cluster"  # the write group, and the record, of whatever concerns no job
 CLOCK = "clock"
 PRICE = "price"

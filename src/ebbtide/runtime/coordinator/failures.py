@@ -7,6 +7,8 @@ attempt does not need yet is neither: that task is only never used again.
 import math
 import os
 
+from msgspec.structs import replace
+
 from ebbtide.base.trouble import Kind, Trouble
 from ebbtide.directory.sharing import Clash, find_clash, find_spoiled
 from ebbtide.job.api import when
@@ -74,7 +76,9 @@ class Failures:
         elif message.avoid or message.is_of_files or message.blame != "machine":
             unrestored = attempt.rounds.in_first and message.is_unfit
             output = attempt.checkpointer.output_links if unrestored else b""
-            attempt.broken = Broken(message.cause, blame=message.blame, output=output, unrestored=unrestored)
+            broken = Broken(message.cause, blame=message.blame, output=output, unrestored=unrestored)
+            trees = attempt.checkpointer.base.trees if unrestored and attempt.checkpointer.base else ()
+            attempt.broken = replace(broken, has_outside_files=any(tree.may_list_outside_changes for tree in trees))
             reconfig.unreachable = message.avoid or reconfig.unreachable
         else:
             self._broken_link = self._broken_link or (message.cause, now)
