@@ -10,7 +10,7 @@ Status: partly fixed
 A Slurm node that reaches the controller by a name for loopback offers the address that leads to the other nodes.
 
 An untraced machine with no shared folder now keeps a job's directory on its own disk, and a job that spans it and another fails by name. So such an own host is `unfit` only beside one that allows tracing.
-A host that lacks a job's Python ends only the attempt, so a job whose Python is nowhere fails after `max_rollbacks` tries. At a cloud's cap a job goes back to a barred machine once, and then waits for it to be exchanged.
+A host that lacks a job's Python ends only the attempt, so a job whose Python is nowhere fails after `max_rollbacks` tries. At a cloud's cap a job goes back to a barred machine once, and then waits while it is exchanged, which begins at once. One whose own processes crash or are killed does not wait.
 
 **Still open.**
 

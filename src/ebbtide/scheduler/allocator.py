@@ -94,7 +94,7 @@ class Allocator:
             tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
         placement = Placement(supply, occupancy, closed, tenants, match.mixed)
         may_balance = yield from placement.run(only_recoveries)
-        restarted = (t for t in tenants if t.demand.stage is Stage.RECOVERING and t.demand.barred)
+        restarted = (t for t in tenants if t.demand.stage is Stage.RECOVERING and not t.demand.may_be_at_fault)
         self._retried = supply.barred & self._retried.union(*(t.workers.keys() & t.demand.barred for t in restarted))
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted

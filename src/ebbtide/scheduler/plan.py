@@ -88,6 +88,7 @@ class Demand(Struct):
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
     suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
     barred: Sequence[str] = ()  # the suspects that are so probably broken that the job would rather wait for others
+    may_be_at_fault: bool = False  # its processes crash or are killed, so another machine may be no better
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
     unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is

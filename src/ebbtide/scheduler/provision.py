@@ -136,9 +136,10 @@ class Provisioner:
         margin_s = ledger.settings.release_margin_s + max(0.0, now - self._planned_at - 1.0)
         self._planned_at = now
         for machine in sorted(empty.keys() & ledger.reachable):
+            is_in_the_way = machine in supply.barred and supply.is_full and queued  # of its replacement
             if machine in supply.draining:
                 plan.release[machine] = f"drained: {empty[machine]}"
-            elif ledger.is_due(now, ledger.machines[machine], margin_s):
+            elif is_in_the_way or ledger.is_due(now, ledger.machines[machine], margin_s):
                 paid_s = ledger.paid_s(now, ledger.machines[machine])
                 plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
         surplus = -missing - slots_of(supply.up[machine] for machine in leaving)

@@ -72,6 +72,7 @@ def demand(job: Job, now: float) -> Demand | None:
     if tasks.in_flight:
         demand.fallback = tasks.fallback
     demand.suspects, demand.barred = job.restarts.suspects.rank(now)
+    demand.may_be_at_fault = bool(record.fruitless or record.kills)
     has_published = record.saved is not None and (record.kept_output or not record.set_aside)
     if job.has_tasks or job.work.newest or has_published:  # otherwise any machine will do
         demand.arithmetic = record.arithmetic
