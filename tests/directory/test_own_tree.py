@@ -9,7 +9,7 @@ import pytest
 
 from ebbtide.directory.errors import DirectoryError, DiskFull, Fenced, Unmounted
 from ebbtide.directory.shared_folder import SharedFolder
-from ebbtide.snapshot.file_events import END, AtHome, Remove, Write
+from ebbtide.snapshot.file_events import END, AtHome, Remove, Rename, Write
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from tests.directory.rig import Job
 
@@ -150,3 +150,21 @@ def test_a_cleaner_is_noticed_though_the_job_removes_and_remakes_the_name_betwee
     Path(job.ranks[0].cwd, "log").unlink()
     with pytest.raises(DirectoryError, match="log"):
         job.ranks[0].append("log", b"second")
+
+
+@pytest.mark.parametrize("is_renamed_again", [False, True])
+def test_what_a_rank_does_in_a_folder_while_another_renames_it_is_saved(tmp_path, is_renamed_again):
+    job = Job(tmp_path, shipped={"running/old": b"old"})
+    old, new = (f"{job.ranks[0].cwd}/{name}" for name in ("running", "done"))
+    after = job.ranks[0].files.before(Rename(old, new))
+    job.ranks[1].write("running/frame", b"1")
+    removed = job.ranks[1].files.before(Remove(f"{old}/old"))
+    os.rename(old, new)
+    after(0)
+    os.unlink(f"{new}/old")
+    removed(0)
+    store = job.mark()
+    if is_renamed_again:
+        job.ranks[0].rename("done", "archived")
+    store()
+    assert job.fetch() == {"done/frame": b"1"}

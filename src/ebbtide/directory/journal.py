@@ -5,6 +5,7 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     there.<digest of a path>   says that the job's last call on the name has left something there
     calls.<digest of a path>   a bracket for the start and the end of each call on the name
+    moved.<digest of a path>   a folder was renamed from or to it, so that names below it may have changed unrecorded
     turn.<digest of a path>    which rank has used a scratch file last; see `Noter.watch_scratch`
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
@@ -23,7 +24,7 @@ import errno
 import os
 import secrets
 import stat
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -175,9 +176,13 @@ class Journal:
             with fenced_if_missing():
                 is_quiet = 2 * (calls := log.read_bytes()).count(b"(") == len(calls)
                 is_lost = is_quiet and there.exists() and not os.path.lexists(path) and log.read_bytes() == calls
-            if is_lost:
+            if is_lost and not _is_below_a_moved(Path(self._records), self.relative(path)):
                 raise removed_by_a_cleaner(Path(path))
         self._log_call(path, b"(")
+
+    def note_move(self, folder: str) -> None:
+        with fenced_if_missing():
+            Path(self._records, _name_record(self.relative(folder), "moved")).touch()
 
     def _log_call(self, path: str, bracket: bytes) -> None:
         with fenced_if_missing(), open(f"{self._records}/{_name_record(self.relative(path), 'calls')}", "ab", 0) as log:
@@ -262,18 +267,20 @@ class Changes(NamedTuple):
     paths: set[bytes]
     pieces: dict[int, set[int]]  # for each file that was written, by inode, the pieces that were overwritten
     first_inodes: dict[bytes, int]  # what each name that has changed stood for at first
+    moved: set[bytes]  # the names from or to which a folder was renamed
 
 
 def changes_between(journal: Path, first: int, end: int = END) -> Changes:
-    changes = Changes(set(), {}, {})
+    changes = Changes(set(), {}, {}, set())
     with fenced_if_missing():
         for folder in (journal / str(interval) for interval in intervals_in(journal) if first <= interval < end):
-            for name in os.listdir(folder):
+            for name in (names := set(os.listdir(folder))):
                 kind, *numbers = name.split(".")
                 if kind in ("name", "file"):
                     changes.paths.add((was := decode_entry((folder / name).read_bytes())).path)
                     if kind == "name":
                         changes.first_inodes.setdefault(was.path, was.inode)
+                        changes.moved.update([was.path] if f"moved.{numbers[0]}" in names else [])
                     if kind == "name" and was.size:  # if no link keeps the file, a new one may get its number
                         changes.pieces.setdefault(was.inode, set()).update(pieces_between(0, was.size))
                 if kind in ("file", "piece"):
@@ -307,16 +314,24 @@ class Past:
         with fenced_if_missing():
             for folder in intervals:
                 for was in (decode_entry(record.read_bytes()) for record in folder.glob("name.*")):
-                    if was.path in there and not was.mode:
+                    if was.path in there and not was.mode and not _is_below_a_moved(folder, was.path):
                         return was.path
                     there.discard(was.path)
                     there.update([was.path] if (folder / _name_record(was.path, "there")).exists() else [])
+                if any(folder.glob("moved.*")):
+                    there = {path for path in there if not _is_below_a_moved(folder, path)}
         top = os.fsencode(self.tree)
         for path in sorted(path for path in there if not os.path.lexists(top + b"/" + path)):
             with self.version(path) as version:
                 if not version.entry.mode and self._was_folder(os.path.dirname(path)):
                     return path
         return None
+
+    def moved_along(self, folders: Collection[bytes]) -> set[bytes]:
+        """All names that may have been below these folders. One that has gone since has a later record."""
+        found = {top + os.fsencode(name) for top in folders for name in names_below(str(self.tree / os.fsdecode(top)))}
+        later = changes_between(self.journal, self.since).paths if folders else ()
+        return found.union(path for path in later if any(folder in folders for folder in _above(path)))
 
     def _was_folder(self, path: bytes) -> bool:
         if path not in self._is_folder:
@@ -365,6 +380,15 @@ class Past:
             finally:
                 os.close(descriptor)
         return None
+
+
+def _above(path: bytes) -> Iterator[bytes]:
+    while path := os.path.dirname(path):
+        yield path
+
+
+def _is_below_a_moved(interval: Path, path: bytes) -> bool:
+    return any((interval / _name_record(folder, "moved")).exists() for folder in _above(path))
 
 
 def _name_record(path: bytes, kind: str = "name") -> str:

@@ -271,6 +271,9 @@ class RankFiles:
             case Remove(path) if os.path.lexists(path) or not self.is_private:  # another rank may make it meanwhile
                 return self._keep_name(path)
             case Rename(old, new):
+                if os.path.isdir(old) or os.path.isdir(new):  # other ranks or threads may be working in it
+                    self.journal.note_move(old)
+                    self.journal.note_move(new)
                 return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
             case Write(path, handle, start, end) if start < end:
                 self.journal.keep_bytes(path, handle, start, end)

@@ -56,7 +56,7 @@ class Survey:
         unstored = set(self.base.unstored)
         for entry in (entry for entry in self.base.entries if entry.path in unstored):
             changes.pieces.setdefault(entry.inode, set()).update(pieces_between(0, entry.size))
-        changed = changes.paths | unstored | set(untold)
+        changed = changes.paths | unstored | set(untold) | past.moved_along(changes.moved)
         for entry in self.base.entries:
             if untold or entry.inode in changes.pieces or not self._can_stay(entry.spans):
                 changed.add(entry.path)

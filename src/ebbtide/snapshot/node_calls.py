@@ -29,6 +29,12 @@ def tell(tree: Tree, call: str, arguments: tuple[int, ...], paths: list[NamedPat
             tree.tell_on_node(OnNode(path.host, name, act))
 
 
+def tell_listing(tree: Tree, folder: str) -> None:
+    """To open a folder is not to list it: LLVM's OpenMP opens /dev/shm only to see that it is there."""
+    if (name := _common_name(tree, folder)) and not name.startswith(_OPEN_MPIS_SESSION):
+        tree.tell_on_node(OnNode(folder, name, "lists"))
+
+
 def _common_name(tree: Tree, path: str) -> str | None:
     for name, folder in (SHARED_MEMORY, tree.view.mounts[SHARED_MEMORY]), ("$TMPDIR", tree.setup.temporary):
         if folder and is_within(path, folder):
@@ -38,7 +44,7 @@ def _common_name(tree: Tree, path: str) -> str | None:
 
 def _act_of_open(flags: int) -> NodeAct:
     if not flags & os.O_CREAT:
-        return "lists" if flags & (os.O_TMPFILE | os.O_PATH) == os.O_DIRECTORY else "looks"
+        return "looks"
     if flags & (os.O_EXCL | os.O_TRUNC):
         return "makes" if flags & os.O_EXCL else "writes anew"
     return "appends" if flags & os.O_ACCMODE == os.O_WRONLY else "updates"
