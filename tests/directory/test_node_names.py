@@ -36,6 +36,7 @@ save("draft"), os.rename("draft", "scratch"), save(f"log{rank}", "a")
 with tempfile.TemporaryDirectory() as own, multiprocessing.Lock():
     shutil.copy("scratch", own)
     barrier()
+os.close(os.open(".", os.O_DIRECTORY))
 print(*(open(name).read() for name in ("scratch", "cache/table", f"log{rank}")))
 """
 # Runs a command as on a node of its own.

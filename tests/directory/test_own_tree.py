@@ -168,3 +168,12 @@ def test_what_a_rank_does_in_a_folder_while_another_renames_it_is_saved(tmp_path
         job.ranks[0].rename("done", "archived")
     store()
     assert job.fetch() == {"done/frame": b"1"}
+
+
+@pytest.mark.parametrize("is_at_home", [False, True])
+def test_a_write_that_a_quota_refuses_is_noticed_though_the_disk_has_room(tmp_path, monkeypatch, is_at_home):
+    monkeypatch.setattr("ebbtide.directory.room.Room.is_tight", lambda *_: False)
+    calls = Job(tmp_path, shipped={"log": b""}).ranks[0]
+    after = calls.files.before(AtHome(str(tmp_path)) if is_at_home else Write(log := f"{calls.cwd}/log", log, 0, 1))
+    with pytest.raises(DiskFull):
+        after and after(-errno.EDQUOT)

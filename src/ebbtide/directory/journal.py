@@ -229,6 +229,8 @@ class Journal:
             if _may_have_other_hosts(status := os.fstat(descriptor)):
                 self._unflushed.add(path)
             self._copy(path, f"/proc/self/fd/{descriptor}", status.st_ino, start, end)
+        except PermissionError as error:
+            raise PermissionError(error.errno, error.strerror, path) from None
         finally:
             os.close(descriptor)
 
@@ -407,6 +409,8 @@ def _located(path: str) -> Iterator[int | None]:
         return
     try:
         yield descriptor if os.readlink(f"/proc/self/fd/{descriptor}") == path else None
+    except PermissionError as error:
+        raise PermissionError(error.errno, error.strerror, path) from None
     finally:
         os.close(descriptor)
 

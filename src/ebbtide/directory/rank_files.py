@@ -106,10 +106,10 @@ class RankFiles:
         with self.lock:
             self.outside.node.before(event)
 
-    def _before_at_home(self, event: AtHome) -> After | None:
+    def _before_at_home(self, event: AtHome) -> After:
         self._room_at_home = self._room_at_home or Room(Path(event.path))
         with naming_trouble(event.path):
-            return partial(check_result, event.path) if self._room_at_home.is_tight(event.size_bytes) else None
+            return partial(check_result, event.path, self._room_at_home.is_tight(event.size_bytes))
 
     def holds(self, paths: list[str]) -> None:
         self.elsewhere.hold(self.rank, (os.fsencode(path) for path in paths if not is_within(path, self.job_folder)))
@@ -161,18 +161,18 @@ class RankFiles:
             elsewhere.check_lease()
         return ending
 
-    def _ending(self, path: str, journal: str | Path, event: FileEvent, afters: list[After]) -> After | None:
+    def _ending(self, path: str, journal: str | Path, event: FileEvent, afters: list[After]) -> After:
         """`journal` is named if the disk that holds the records is full."""
 
         def end(result: int) -> None:
             with self.lock, naming_trouble(journal):
                 for after in afters:
                     after(result)
-            check_result(path, result)
+            check_result(path, is_tight, result)
 
         size = event.end - event.start if isinstance(event, Write) and event.end != END else 0
         is_tight = self.room.is_tight(size)  # it also has the quota tried before the next save
-        return end if afters or is_tight else None
+        return end
 
     def _settle_names(self, event: FileEvent, noter: Noter) -> None:
         """Gives the rank another's folder or link, if its call would tell. Blocks, so the lock must be free."""

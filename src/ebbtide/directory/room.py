@@ -1,6 +1,6 @@
 """Notices that a rank's write has failed on a full disk, since many programs would run on with a hole in their output.
 
-Hearing a call's result costs the rank a second stop, so the tracer is asked for it only when little room is left.
+A quota does not show in the free space, and may be lifted again, so the result of every change is heard.
 """
 
 import errno
@@ -20,8 +20,9 @@ _AMPLE_FILES = 10_000
 _LOOK_EVERY_S = 0.1
 
 
-def check_result(path: str, result: int) -> None:
-    if -result in (errno.ENOSPC, errno.EDQUOT):
+def check_result(path: str, is_tight: bool, result: int) -> None:
+    """With ample room, ENOSPC is the answer to a program that has tried how much it can reserve."""
+    if result == -errno.EDQUOT or (is_tight and result == -errno.ENOSPC):
         raise DiskFull(path)
 
 
@@ -58,7 +59,7 @@ class Room:
         return shutil.disk_usage(self._folder).free < size_bytes + _SLACK_BYTES
 
     def check_quota(self) -> None:
-        """A quota does not show in the free space, so it is tried before anything is saved."""
+        """A file system may report a quota only when a file is closed, so it is also tried before anything is saved."""
         if self._was_used and lacks_room(self._folder):
             raise DiskFull(self._folder)
         self._was_used = False

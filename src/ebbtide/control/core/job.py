@@ -90,6 +90,7 @@ class Job:
         self.search = CheckpointSearch(self.full_id, context.outbox, context.store)
         self.attempt, self.restarts, self.room, self.copies = Attempt(), Restarts(), Room(), Copies()
         self.place: Place | None = None  # in the queue, as of the last pass
+        self.last_term_on_disk = 0  # in the shared folder, which is ahead of records that come from a backup
         self._run_s_before_attempt = tasks.run_s
         self._inherited_attempt = record.term if record.term_began_at is not None else None
         log.listen_to(self.tasks.machines())
@@ -350,7 +351,7 @@ class Job:
             record.pin_waits = self.asks_to_grow
         self._release_tasks(now)
         self.move(event)
-        record.term, record.term_began_at = record.term + 1, None
+        record.term, record.term_began_at = max(record.term, self.last_term_on_disk) + 1, None
         self.work.begin_attempt()
         self.restarts.retry_at = 0.0
         self._sample_without_workers(now)

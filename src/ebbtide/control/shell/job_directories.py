@@ -33,6 +33,8 @@ async def keep_tidy(
             for name, attempts in (await asyncio.to_thread(_list, root)).items():
                 job = jobs.get(plain_id(name))
                 state = job.record.state if job and job.full_id == name else None
+                if job and state:
+                    job.last_term_on_disk = max(attempts, default=0)
                 if state in (None, "suspended", "completed", "failed", "cancelled") and still_leads():
                     is_over = state == "completed"
                     if state is None and number % _ASKS_STORE_EVERY == 0:  # it is archived, or else deleted
