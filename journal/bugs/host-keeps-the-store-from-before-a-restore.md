@@ -8,7 +8,9 @@ A job was shown as saved and completed, but its result lay in the old folder.
 **Cause.** Both folders have the deployment's mark, and the leader records a checkpoint without looking for it.
 
 **Fix.** A new deployment records its folder's device and inode, and the time of its mark. In any other folder, and in that of an upgraded cluster, the leader records or adopts a checkpoint
-only once it sees all its objects (`job_events/offers.py`). After 75 s the attempt breaks with that cause, and the job goes to other hosts.
+only once it sees the objects that it adds (`job_events/offers.py`). After 75 s the attempt breaks with that cause, and the job goes to other hosts.
+
+At first the leader looked for older objects too. A tester (a model) showed that one lost chunk of a library, which parity covers, then kept a job from ever saving.
 
 A nonce that each leader writes, and that machines must see, was rejected: it misses an attempt that runs on through the restore.
 

@@ -1,13 +1,19 @@
 """After a restore, a host may go on saving into the folder that was moved away."""
 
+import os
 import shutil
 
 import pytest
 
 from ebbtide.control import store_io
 from ebbtide.control.core.job_events import offers
+from ebbtide.control.core.store_requests import FindOffer
+from ebbtide.store.checkpoint import CheckpointStore, Draft
+from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.manifest import Piece
 from tests.control.served import serving
 from tests.control.world import World
+from tests.sim.tasks import MemoryBlobs
 
 
 def test_no_checkpoint_counts_as_saved_unless_the_leaders_store_has_it(world):
@@ -45,3 +51,15 @@ async def test_a_leader_notices_that_its_folder_has_been_replaced_by_a_copy(tmp_
         await rig.start(rig.leader, leading=True)
         before = await rig.job(bool)
         assert (await rig.job(lambda now: now["iteration"] > before["iteration"] + 5))["saved"] == before["saved"]
+
+
+@pytest.mark.parametrize("lost", ["constant", "state"])
+def test_only_what_a_save_has_added_must_be_there_since_parity_covers_the_rest(lost):
+    def piece(kind):
+        return Piece(kind, 0, memoryview(os.urandom(CHUNK_BYTES + 1)))
+
+    store = CheckpointStore(blobs := MemoryBlobs(), "j")
+    first, base = store.commit(Draft(1, 1, [piece("state"), piece("constant")], [], None, b"", False))
+    second, _ = store.commit(Draft(5, 1, [piece("state")], [], base, b"", False))
+    blobs.delete([max(key for key in blobs.keys(f"jobs/j/{lost}/") if key.endswith(".0"))])
+    assert store_io.perform(blobs, FindOffer("j", second, first)) == (second if lost == "constant" else None)

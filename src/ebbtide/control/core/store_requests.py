@@ -40,10 +40,11 @@ class FindCheckpoint(StoreRequest, frozen=True):
 
 
 class FindOffer(StoreRequest, frozen=True):
-    """Outcome: `ref` if the store lists every object of this checkpoint, which is not recorded yet. Otherwise None."""
+    """Outcome: `ref` if the store lists every object that it adds to the recorded checkpoint, `after`. Else None."""
 
     job: str
     ref: CheckpointRef
+    after: CheckpointRef | None
 
 
 class FindCode(StoreRequest, frozen=True):

@@ -20,7 +20,7 @@ def is_unconfirmed(job: Job, now: float, offer: CheckpointRef) -> bool:
         return False
     if not job.attempt.is_offer_sought:
         job.attempt.is_offer_sought = True
-        job.outbox.request(FindOffer(job.full_id, offer))
+        job.outbox.request(FindOffer(job.full_id, offer, job.work.resume_point))
     if found and job.record.state != "suspending":  # or a job that saves as often as it reports would save nothing
         reports.record_checkpoint(job, now, found)
     return True
