@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** The scrub followed checkpoints, and none names these objects.
 
-**Fix.** It lists the job's folder for them.
+**Fix.** It also lists the job's documents, and follows those of removed files to their contents. It reads the index of each pack of libraries, and does not write back a document that the job has just deleted.
 
-**Test.** The last test of `tests/control/test_scrubbing.py`.
+**Test.** The last two tests of `tests/control/test_scrubbing.py`.

@@ -5,12 +5,13 @@ from unittest import mock
 
 import pytest
 
-from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.shell import scrubber
+from ebbtide.store import mapped_files
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.notices import give_notice
 from ebbtide.store.redundancy import COPY_SUFFIX, write_document
 from ebbtide.store.removed_files import Access, RemovedFile, keep_removed
+from ebbtide.store.scrub import Scrub
 from ebbtide.store.trees import Entry
 from tests.control.test_archive import archive, ended
 from tests.control.world import World
@@ -60,13 +61,24 @@ def test_a_scrub_mends_a_running_jobs_piped_input_though_one_copy_cannot_be_read
     assert second + COPY_SUFFIX in world.blobs.objects
 
 
-def test_a_scrub_mends_removed_files_notices_and_the_record_of_a_stopped_job(monkeypatch):
+def test_a_scrub_mends_what_a_job_keeps_beside_its_checkpoints(monkeypatch):
     monkeypatch.setattr(scrubber, "REST", 0)
-    job, entry = (world := World()).core.jobs[world.start()], Entry(b"/data/only-copy", 0o100644)
-    keep_removed(world.blobs, job.full_id, (1, 0), RemovedFile(entry, Access(0, 0, {})), [b"data"])
-    give_notice(world.blobs, job.full_id, (1, 0), entry)
-    Catalogue(world.blobs).store_stopped(world.core.archiver.as_stopped(world.now, job))
-    sound = set(world.blobs.objects)
-    world.blobs.delete(spares := [key for key in sound if key.endswith((COPY_SUFFIX, ".p0"))])
+    job = (world := World()).core.jobs[world.start()].full_id
+    before, entry = set(world.blobs.objects), Entry(b"/only-copy", 0o100600)
+    keep_removed(world.blobs, job, (1, 0), RemovedFile(entry, Access(0, 0, {})), [b"data" * 1000])
+    give_notice(world.blobs, job, (1, 0), entry)
+    mapped_files._enter(world.blobs, job, "mapped/set/pack")
+    for key in f"jobs/{job}/stopped-1-1-1", f"jobs/{job}/unsaved/1-1", "mapped/set/pack.index":
+        write_document(world.blobs, key, b"document")
+    lost = {key for key in world.blobs.objects.keys() - before if key.endswith((COPY_SUFFIX, ".p0"))}
+    world.blobs.delete(lost)
+    world.blobs.put(f"jobs/{job}/removed/1/0/0", [b"beyond repair, which must not end the scrub"])
     asyncio.run(scrub_one_round(world))
-    assert len(spares) == 4 and set(world.blobs.objects) == sound
+    assert len(lost) == 7 and lost - world.blobs.objects.keys() == set()
+
+
+def test_a_scrub_does_not_bring_back_a_document_that_is_deleted_between_its_two_reads():
+    write_document((blobs := World().blobs), "document", b"")
+    deletions = iter([[], ["document", "document" + COPY_SUFFIX]])
+    Scrub(blobs, lambda: blobs.delete(next(deletions, []))).document("document")
+    assert blobs.keys("document") == []

@@ -71,11 +71,12 @@ def release(blobs: Blobs, job: str) -> list[str]:
 
 
 def scrub_entries(scrub: Scrub, blobs: Blobs, job: str) -> None:
-    """Mends what keeps the job's packs from deletion. An entry with no copy left is of a pack that it never joined."""
+    """Mends the job's entry in each of its packs, and their indexes. A pack that it never joined may have neither."""
     for key in blobs.keys(f"jobs/{job}/{PACKS}"):
-        entry = _users(key.removeprefix(f"jobs/{job}/")) + job
-        if holds(blobs, entry) or holds(blobs, entry + COPY_SUFFIX):
-            scrub.mark(entry)
+        pack = key.removeprefix(f"jobs/{job}/")
+        for mend, name in (scrub.mark, _users(pack) + job), (scrub.document, pack + _INDEX):
+            if holds(blobs, name) or holds(blobs, name + COPY_SUFFIX):
+                mend(name)
 
 
 def _has_user(blobs: Blobs, pack: str) -> bool:

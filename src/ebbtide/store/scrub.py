@@ -23,6 +23,7 @@ from ebbtide.store.checkpoint_reader import READ_BYTES, CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, PAGE_BYTES, STRIPE_CHUNKS, Span, page_checksums, referenced
 from ebbtide.store.image_index import decode_index
 from ebbtide.store.manifest import Extent, OutputIndex, Shelf
+from ebbtide.store.marks import holds
 from ebbtide.store.printed import spooled_spans
 from ebbtide.store.redundancy import DamagedError, is_intact_document, original
 from ebbtide.store.trees import spans_of
@@ -157,7 +158,8 @@ class Scrub:
         if not intact:
             self.losses.append(f"{key} has no intact copy")
         for name in set(names).difference(intact) if intact else ():
-            self._put(name, *intact.values())
+            if holds(self._blobs, *intact):  # or else the job has deleted both since the first was read
+                self._put(name, *intact.values())
 
     def _mend_pieces(self, key: str) -> None:
         """Only old formats have an object too large for memory. Its copy is made in a temporary file."""

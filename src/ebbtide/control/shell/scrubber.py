@@ -9,6 +9,7 @@ import random
 import re
 import threading
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 
 from ebbtide.control.archive.catalogue import Catalogue
@@ -19,8 +20,8 @@ from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.mapped_files import PACKS, scrub_entries
-from ebbtide.store.redundancy import DamagedError, original
-from ebbtide.store.removed_files import removed_since
+from ebbtide.store.redundancy import DamagedError, original, read_document
+from ebbtide.store.removed_files import RemovedFile
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.tree import Root, Tree
 
@@ -30,7 +31,7 @@ RETRY_S = 3600.0
 REST = 19  # times as long as it has worked, so it takes a twentieth of one connection and of one core
 _LONGEST_REST_S = 60.0
 _NAMED_JOBS = 5
-_DOCUMENT = re.compile("jobs/[^/]+/(stdin/|removed/|elsewhere/|stopped-)")
+_DOCUMENT = re.compile("jobs/[^/]+/(stdin/|removed/|elsewhere/|unsaved/|stopped-)")
 
 log = logging.getLogger(__name__)
 
@@ -137,9 +138,9 @@ class Scrubber:
         listed = map(original, self._blobs.keys(f"jobs/{stored.full_id}/"))
         for key in sorted({*stored.documents, *filter(_DOCUMENT.match, listed)}):
             scrub.document(key)
-        scrub.streams(
-            span for _, file in removed_since(self._blobs, stored.full_id, (0, 0)) for span in file.entry.spans
-        )
+            if key.startswith(f"jobs/{stored.full_id}/removed/"):
+                with suppress(DamagedError):  # which has just been noted
+                    scrub.streams(read_document(self._blobs, key, RemovedFile).entry.spans)
         if stored.may_run_again:
             scrub_entries(scrub, self._blobs, stored.full_id)
         for links in stored.kept_output:
