@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** An upload that would outlast the notice is given up.
 
-**No fix was tried.** The part could be handed to a worker that stays.
+**No fix was tried.** The part could be handed to a worker that stays. By reading, that helps only if the upload can go on where it stopped, since that worker may be the next to go. Fast copies cover the job meanwhile.
 
 **Test.** `tests/known_issues/test_remainders.py`.

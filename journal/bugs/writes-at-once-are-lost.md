@@ -11,7 +11,8 @@ Forked processes, and the file's end in an append, had the same fault.
 
 **Cost.** With four threads, a write of one byte takes 78 to 96 µs, against 57 to 59. With one it takes 59 to 70, against 55 to 69 (three runs each).
 
-**Still open.** A seek or a read by another thread can move the position in that same moment. Where such a program's bytes land is a race under `mpiexec` too, but here the save may miss them.
-It could be seen afterwards, but the bytes that a rollback needs are gone by then. Preventing it takes a stop at every seek and read.
+**Still open.** A seek or a read by another thread can move the position in that same moment. Where such a program's bytes land is a race under `mpiexec` too. The tracer sees that afterwards, when the bytes
+that a rollback needs are gone, so it stops the job by name. It misses a race in which the position ends where it should, a third thread writes too, or the call is `splice` or `copy_file_range`.
+Preventing these takes a stop at every seek and read.
 
-**Test.** `test_each_of_several_writes_at_once_through_one_descriptor_is_told_with_its_own_range` in `tests/snapshot/test_file_events.py`. What is open is in `tests/known_issues/test_raced_position.py`.
+**Test.** `test_each_of_several_writes_at_once_through_one_descriptor_is_told_with_its_own_range` in `tests/snapshot/test_file_events.py`, and `tests/snapshot/test_raced_position.py`. What is open is in `tests/known_issues/test_ranks.py`.

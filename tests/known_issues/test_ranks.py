@@ -19,6 +19,7 @@ from tests.launcher.rig import build, program_spec, run
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_hosts import error_of_an_unreadable_program
+from tests.snapshot.test_raced_position import ending_of_a_race
 
 PRINTS_ITS_MEMORY = """#include <mpi.h>
 #include <stdio.h>
@@ -125,3 +126,8 @@ def test_a_rank_runs_a_program_that_its_user_may_not_read():
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
         Path(folder).chmod(0o777)
         expect(not (error := HOSTS["user"].run(error_of_an_unreadable_program, folder)), str(error))
+
+
+@known("the tracer does not stop at a seek")
+async def test_a_write_may_race_with_a_seek_of_its_descriptor():
+    expect(not (error := (await ending_of_a_race()).error), str(error))

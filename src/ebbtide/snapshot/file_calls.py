@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 from ebbtide.snapshot import procfs
+from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import (
     END,
     AtHome,
@@ -214,6 +215,17 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
         other.finish_call(task)  # which may move the position that they share, or the file's end
         status, position = os.stat(handle), procfs.position_and_flags(task.tid, descriptor)[0]
     task.writes_to = inode
+
+    def check_position(written: int) -> None:
+        """Seeks and reads do not stop. Another write can have moved the position only after `finish_call`."""
+        with suppress(FileNotFoundError):  # another thread has closed the descriptor
+            if task.writes_to and procfs.position_and_flags(task.tid, descriptor)[0] != position + written:
+                now = os.stat(handle)
+                if procfs.inode(now) == inode and now.st_size < status.st_size + written:
+                    raise CannotGoOn(f"a write to {tree.view.inside(path)} has raced with a seek or a read")
+
+    if tree.setup.watcher and name in ("write", "writev", "sendfile") and not (append or unlinked):
+        task.if_it_succeeds(check_position)
     start, size = _extent(task, name, arguments, position, status.st_size)
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path

@@ -236,7 +236,8 @@ class Tracer:
         return task
 
     def _on_stop(self, task: Task, event: int, number: int) -> None:
-        tree, deliver, task.writes_to = self.tree, 0, None
+        tree, deliver = self.tree, 0
+        task.writes_to = task.writes_to if task.at_return else None
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
         if event == Event.SECCOMP:
             calls.on_call(tree, task)
@@ -244,6 +245,7 @@ class Tracer:
             registers = task.registers()
             while task.at_return:
                 task.at_return.pop()(registers)
+            task.writes_to = None
             task.set_registers(registers)
         elif number == AT_SYSCALL:
             interrupted.on_entry(tree, task)
