@@ -97,7 +97,7 @@ static bool is_own_rank(int rank, void* window, void* caller) {
 /* If a Get_accumulate does not fit one fragment, its target mixes up the packed cells with those of the window.
  * The call is atomic only for each cell, so short ones can take its place. Returns whether they have. */
 bool get_accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bool must_complete) {
-    void *caller = mpi->call, *type = (void*)given[9], *operation = (void*)given[10], *cell, *part;
+    void *caller = mpi->call, *type = (void*)given[9], *operation = (void*)given[10], *cell;
     int64_t size, first_cell, extent, true_extent;
     int rank = given[6], count = given[8], combiner;
     if (!mpi->open_mpi_world || rank < 0) return false;
