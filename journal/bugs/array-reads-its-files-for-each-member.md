@@ -11,6 +11,6 @@ Inputs, and files beyond 256 MiB in all, are not copied, so a change to one stop
 
 Preparing all members before sending any was rejected, since an edit can fall in that time too. Stopping at every change would refuse a directory with a growing log.
 
-**Cost.** Up to 256 MiB in `TMPDIR` during the submission.
+**Cost.** Up to 256 MiB in `TMPDIR` during the submission. That folder is never shipped, though `TMPDIR` may lie in the directory.
 
 **Test.** `tests/live/test_repeats_and_arrays.py`.

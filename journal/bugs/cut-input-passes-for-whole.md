@@ -13,8 +13,9 @@ job fails by name once rank 0 is in a call that reads at a cut or a gap. Failing
 that merely had an open pipe, as under `ssh`.
 
 A wait in `select`, `poll` or `epoll` counts as a read if nothing but the input can end it. A `run` that is killed leaves a waiting shell behind, which marks the cut.
+An independent tester (a model) found that this failed a busy job whose side thread listened for a command, so only a main thread now counts.
 
-**What is left to `stall_s`.** A wait with a timeout, or for other descriptors too, is also how a right program looks for a key press. And a submitter whose whole host is lost looks like one that sleeps.
+**What is left to `stall_s`.** A wait with a timeout, for other descriptors too, or in a side thread, is also how a right program looks for a key press. And a submitter whose whole host is lost looks like one that sleeps.
 Neither can be failed at once without failing right jobs. Neither ever sees an end of its input, so no cut passes for the whole.
 
 **Test.** `tests/programs/test_streams.py`.

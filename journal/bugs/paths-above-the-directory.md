@@ -14,4 +14,7 @@ user's files notes each name that is sought there in vain, and `run` exits with 
 Listings above the directory were at first wrong in silence: empty on such a machine, and elsewhere without the user's names once the job had made one. The tracer had chosen a folder when it was opened,
 which `mkdir -p` does too. It now merges both folders when one is read, and notes a listing that may lack the user's names. `result --files` reads the notes as `run` does, for a job that no `run` has followed.
 
+An independent tester (a model) found two faults in that. A shipped file that the job had renamed was still listed. And Python's own listing of a linked script's folder counted as a miss,
+so a Python process's first listing of a folder with shipped Python code is not noted.
+
 **Test.** `tests/programs/test_run.py`.

@@ -251,3 +251,18 @@ def test_a_block_that_opens_a_key_which_nobody_has_named_is_stopped(project, sha
 def test_a_hidden_file_of_a_named_folder_is_no_secret_for_a_number_or_a_switch(project):
     write(project, {"job.py": JOB.format(""), "store/.zattrs": '{"low_pass": 0.3, "n_pass": 2, "use_key": true}'})
     assert project / "store/.zattrs" in first_build.build("job.py:Solver", ["store"], {})[0].files
+
+
+def test_a_part_of_a_folder_that_the_build_lists_is_not_shipped_for_the_whole(project):
+    top = "names = sorted(glob.glob('data/*')); open(names[0]).read()"
+    write(project, {"data/a": "", "data/b": "", "job.py": JOB.format(IMPORTS + top)})
+    with pytest.raises(JobError, match="reads data/a, which is one of several"):
+        first_build.build("job.py:Solver", [], {})
+    assert project / "data/b" in first_build.build("job.py:Solver", ["data"], {})[0].files
+
+
+def test_a_file_that_python_finds_and_other_code_reads_is_shipped(tmp_path, project):
+    top = "open('log', 'w'); T = os.path.exists('t') and subprocess.getoutput('cat t')\ndef value(): return T"
+    write(project, {"t": "measured", "log": "old", "job.py": JOB.format(IMPORTS + top)})
+    assert project / "log" not in first_build.build("job.py:Solver", [], {})[0].files
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == "measured"

@@ -115,3 +115,9 @@ def test_an_array_stops_if_a_file_that_is_too_large_to_hold_has_changed(client, 
     send, client.send = client.send, send_and_edit
     with pytest.raises((ClientError, JobError), match=r"field\.npy changed"):
         client.submit_array(JobConfig("job.py:Grow", params={"rate": "{index}"}, array="1-2"))
+
+
+def test_an_array_can_be_repeated_though_tmpdir_lies_in_its_directory(client, tmp_path, monkeypatch):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path))
+    config = JobConfig(command=["true", "{index}"], workers=1, array="1")
+    assert len({client.submit_array(config, tmp_path.name)[0].id for _ in range(2)}) == 1

@@ -352,3 +352,34 @@ def test_a_proxys_own_error_is_retried(client, monkeypatch, status):
     monkeypatch.setattr(client._transport, "_once", lambda *request: replies.pop() if replies else once(*request))
     client.jobs()
     assert not replies
+
+
+def test_a_secret_that_stayed_behind_looks_like_a_plain_file(start, case):
+    (case / "site.env").write_text("PASSWORD=secret\n")
+    script = '[ "$(find . -type f)" ] || exit 0; tar cf - . | wc'
+    err = (process := start(script)).communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == 1 and b"site.env, which was not shipped" in err
+
+
+@pytest.mark.parametrize(("code", "status"), [("import json", 0), ("import glob; glob.glob('../*')", os.EX_IOERR)])
+def test_pythons_own_listing_of_a_linked_scripts_folder_is_no_miss(start, client, job, case, go, code, status):
+    (case.parent / "README").touch()
+    (case.parent / "solver.py").write_text(code)
+    (case / "solver.py").symlink_to("../solver.py")
+    process = run_unseen(start, client, job, case, go, f"{BIN}/python solver.py")
+    assert process.wait(PATIENCE_S) == status
+
+
+@pytest.mark.parametrize("script", ["cp -a . $CASE.bak/", "mv .env $CASE.bak/"])
+def test_what_stands_for_a_secret_never_replaces_a_file_elsewhere(start, case, script):
+    for folder in case, case.with_suffix(".bak"):
+        folder.mkdir(exist_ok=True)
+        (folder / ".env").write_text("PASSWORD=secret\n")
+    assert (start(script).wait(PATIENCE_S), (folder / ".env").read_text()) == (1, "PASSWORD=secret\n")
+
+
+def test_a_shipped_file_above_the_directory_is_not_listed_once_it_is_renamed(start, case):
+    (case.parent / "a.dat").touch()
+    (case / "link").symlink_to("../a.dat")
+    script = "mv ../a.dat ../b.dat; basename -a ../*.dat ${CASE%/*}/*.dat"
+    assert start(script).communicate(timeout=PATIENCE_S)[0].split() == [b"b.dat"] * 2

@@ -211,3 +211,14 @@ def test_a_job_file_gives_a_command_and_its_input_relative_to_itself(case):
     shipping.unpack(made.code, copy := case.parent / "copy")
     assert (made.spec.name, made.spec.blocks, made.spec.limits.workers) == ("solver", 6, 6)
     assert (copy / made.spec.program.stdin).read_text() == "reynolds = 5000"
+
+
+@pytest.mark.parametrize("text", ["SORT_KEY=energy", "id-token: write", '{"rng_key": [1, 2]}', "TOKEN: ${{ x }}"])
+def test_a_setting_that_is_plainly_no_credential_is_shipped(case, text):
+    write(case, {"run.env": text})
+    assert case / "run.env" in whole_folder.plan_folder(case).files
+
+
+def test_code_in_a_hidden_folder_is_not_read_as_settings(case):
+    write(case, {".deps/yaml/parser.py": "token = self.get_token()"})
+    assert not whole_folder.plan_folder(case).withheld

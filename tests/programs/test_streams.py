@@ -146,6 +146,7 @@ def test_a_command_that_is_killed_has_cut_its_input(start, client, job):
         ("(p := poll()).register(0, POLLIN); p.poll()", True),
         ("(p := epoll()).register(0, POLLIN); p.poll()", True),
         ("select([0], [], [], 1000)", False),
+        ("import threading as t; (r := t.Thread(target=os.read, args=(0, 1))).start(); r.join(999)", False),
         ("select([0, os.pipe()[0]], [], [])", False),
         ("(p := poll()).register(0, POLLIN); p.poll(10**6)", False),
         ("(p := epoll()).register(0, POLLIN); p.register(os.pipe()[0]); p.poll()", False),
@@ -157,6 +158,7 @@ async def test_a_rank_that_selects_on_its_input_alone_is_seen_to_wait_for_it(wai
     with subprocess.Popen(command, stdin=fed.theirs, stdout=PIPE) as rank:
         rank.stdout.readline()
         eventually(lambda: ") S " in Path(f"/proc/{rank.pid}/stat").read_text())
+        await asyncio.sleep(0.2 * ("Thread" in wait))  # in which the other thread can begin its read
         is_awaited = await fed.is_awaited()
         fed.close()
     assert is_awaited == is_endless

@@ -200,6 +200,7 @@ class Client(DataCalls):
         from ebbtide.client.arrays import INDEX, elements
         from ebbtide.client.submission import default_name
         from ebbtide.job.loading.held_files import HeldFiles
+        from ebbtide.job.loading.whole_folder import HELD_PREFIX
 
         key = _checked_key(submission_id)
         name = default_name(config) if config.name is None else config.name
@@ -219,7 +220,7 @@ class Client(DataCalls):
             members[member] = structs.replace(element, after=after)
         jobs: list[api.JobStatus] = []
         try:
-            with exiting_on_termination(), tempfile.TemporaryDirectory(prefix="ebbtide-array-") as folder:
+            with exiting_on_termination(), tempfile.TemporaryDirectory(prefix=HELD_PREFIX) as folder:
                 held = HeldFiles(Path(folder))
                 for member, element in members.items():
                     jobs.append(self._submit(element, member, sources[element.from_job], written[member], held.plan))

@@ -139,6 +139,7 @@ class Ports:
         """Input that cannot come fails the job only once the rank asks for it, since many programs read none."""
         was_awaited, polls = False, count(1)
         while True:
+            may_come = True
             try:
                 if (data := await asyncio.to_thread(settings.read_streamed_input, offset)) is not None:
                     return data
@@ -147,8 +148,8 @@ class Ports:
             except NoMoreInputError as error:  # it must show twice, since a listing can miss a new piece
                 if (is_awaited := await self._input.is_awaited()) and was_awaited:
                     raise CannotGoOn(f"rank 0 waits for standard input that {error}") from None
-                was_awaited = is_awaited
-            if is_awaited := await self._input.is_awaited():
+                was_awaited, may_come = is_awaited, False
+            if is_awaited := await self._input.is_awaited(by_any_thread=may_come):
                 self._emit(AwaitsInput())
             if next(polls) % NAMED_INPUT_POLLS == 0 and not self._has_named_wait and is_awaited:
                 print("ebbtide: rank 0 waits for standard input from the command that submitted it", file=sys.stderr)

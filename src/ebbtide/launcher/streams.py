@@ -55,13 +55,15 @@ class Input:
         unread: int = struct.unpack("i", fcntl.ioctl(self.theirs, termios.FIONREAD, bytes(4)))[0]
         return self._fed - unread
 
-    async def is_awaited(self) -> bool:
-        """Whether the rank has read all that it was fed, and one of its threads is in a call to read more."""
-        return not self._ours.closed and self.offset == self._fed and await asyncio.to_thread(self._is_being_read)
+    async def is_awaited(self, by_any_thread: bool = False) -> bool:
+        """Whether the rank has read all that it was fed, and a main thread waits for more. Others may only listen."""
+        is_empty = not self._ours.closed and self.offset == self._fed
+        return is_empty and await asyncio.to_thread(self._is_being_read, by_any_thread)
 
-    def _is_being_read(self) -> bool:
+    def _is_being_read(self, by_any_thread: bool) -> bool:
         pipe = f"pipe:[{self._inode}]"
-        for thread in (thread for pid in linux.with_descendants(os.getpid()) for thread in linux.threads(pid)):
+        pids = linux.with_descendants(os.getpid())
+        for thread in (thread for pid in pids for thread in (linux.threads(pid) if by_any_thread else [pid])):
             with suppress(OSError, ValueError):  # it has ended, or is running
                 if {os.readlink(f"/proc/{thread}/fd/{descriptor}") for descriptor in _awaited_by(thread)} == {pipe}:
                     return True

@@ -18,6 +18,7 @@ from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 
 _ENTRY = struct.Struct("=QqHB")  # its inode number, the position after it, its size and its kind; the name follows
+_FILE, _LINK = 8, 10  # kinds
 _FIRST = {b".": 1, b"..": 2}
 _POSITIONS = (1 << 31) - 4
 _KEPT = 16  # listings that are under way
@@ -36,10 +37,11 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     if not (listing := tree.listings.pop(inode, None)) or not position:
         node_calls.tell_listing(tree, path)
         named, found = _read(tree, link, path), dict[int, bytes]()
-        if other:
+        if stand_in and other:
             with suppress(OSError):  # the machine lacks it
                 named = _read(tree, other, other) | named
-            missed_files.note_listing(tree, path, map(os.fsdecode, named))
+            missed_files.note_listing(tree, task.pid, path, map(os.fsdecode, named))
+            named = {name: one for name, one in named.items() if not stand_in.is_removed(f"{path}/{os.fsdecode(name)}")}
         for place, entry in named.values():
             found[place] = found.get(place, b"") + entry
         listing = sorted(found.items())
@@ -75,6 +77,8 @@ def _read(tree: Tree, link: str, path: str) -> dict[bytes, tuple[int, bytes]]:
                 position = _FIRST.get(name) or 3 + zlib.crc32(name) % _POSITIONS
                 if name not in _FIRST:
                     tree.identities.note_listed(f"{path}/{os.fsdecode(name)}")
+                if kind == _LINK and missed_files.withheld_at(f"{path}/{os.fsdecode(name)}"):
+                    kind = _FILE
                 entry = _ENTRY.pack(tree.identities.known((device, number))[1], position, size, kind) + name
                 found[name] = position, entry.ljust(size, b"\0")
     finally:

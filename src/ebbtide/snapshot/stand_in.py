@@ -27,6 +27,7 @@ class StandIn:
         # The user's folder that the bundle stands for, and the copy of that. An older bundle is the directory alone.
         self.origin, self.copy = ("", cwd.removesuffix(self.directory)) if above else (self.directory, cwd)
         self.real_copy = os.path.realpath(self.copy)
+        self.imported_from: set[tuple[int, str]] = set()  # each Python process lists a linked script's folder once
 
     def is_the_jobs(self, path: str) -> bool:
         """Whether this path of the user's was shipped, or has been made in the copy."""
@@ -56,6 +57,11 @@ class StandIn:
         while (parent := path.rpartition("/")[0]) and parent not in self.above:
             path = parent
         return path not in self.above and self.is_the_jobs(path)
+
+    def is_removed(self, host: str) -> bool:
+        """Whether this was shipped and has left the copy, though the machine may still have the original."""
+        path = host.removeprefix(self.real_copy)
+        return os.path.lexists(self.shipped + path) and not os.path.lexists(self.copy + path)
 
     def listed_too(self, folder: str) -> str | None:
         """A folder above the shipped files has the names of both its copy and the machine's own. Returns the other."""

@@ -41,6 +41,7 @@ class BuildReport(Struct, frozen=True):
     state_only: bool
     looked_at: set[Path]  # as in `TrialCopy`
     read: set[Path]
+    listed: set[Path]
 
 
 def build(
@@ -94,19 +95,22 @@ def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
     """The further files that the build has read. Each block builds the job again, and might silently do without."""
     home, inputs, room = chosen.file.parent, {Path(one.path).resolve() for one in built.inputs}, MOST_BYTES
     data, private = [], ClusterFiles(home)
+    unread = built.looked_at.difference(built.read, chosen.files)
+    partly_read = built.listed & {folder for path in unread for folder in path.parents}
     for path in sorted(built.read.difference(chosen.files)):
         if (real := path.resolve()) in inputs or "__pycache__" in path.parts or not path.is_file():
             continue
         name, size = Path(os.path.relpath(path, home)), path.stat().st_size
         is_secret = path in private or not CREDENTIALS.isdisjoint(real.parts)
         is_secret |= is_personal(path) or holds_secret(path, [".env"])  # whatever its name, it may have settings
-        if size <= room and not is_secret:
+        why = "may be secret" if is_secret else "is large" if size > room else "is one of several that it lists"
+        if size <= room and not is_secret and partly_read.isdisjoint(path.parents):
             data.append(path)
             room -= size
         elif not any(IgnoreFile(home).ignores(one.parts, one != name) for one in (name, *name.parents[:-1])):
             raise JobError(
-                f"building the job reads {name}, which {'may be secret' if is_secret else 'is large'}, and so is not "
-                f"shipped unasked. Name it with --include or, if the blocks can do without it, in {IGNORE_FILE}"
+                f"building the job reads {name}, which {why}, and so is not shipped unasked. "
+                f"Name what the blocks need with --include or, if they can do without it, list it in {IGNORE_FILE}"
             )
     return data
 
@@ -146,7 +150,8 @@ def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[s
     loaded = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before}
     seen = structs.replace(program.seen, installed=sorted(loaded.difference(program.seen.modules, MAIN_NAMES)))
     state_only = job.state_only is True
-    return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, copy.looked_at, copy.read)
+    uses = copy.looked_at, copy.read | copy.found_by_name(), copy.listed
+    return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, *uses)
 
 
 class _Inputs:

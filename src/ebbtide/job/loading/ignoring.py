@@ -23,7 +23,12 @@ _WITHOUT_LAST_SPACES = re.compile(r"(?: *(?:\\.|[^ ]))*")
 _STARS_AFTER_TEXT = re.compile(rb"([^*?[\\]*[^*?[\\/])(\*\*+(?:/.*)?)")
 _PRIVATE_KEY = re.compile(r"PRIVATE KEY( BLOCK)?-----(\s|\\[rn])+\w|^PuTTY-User-Key-File")
 _SETTING = re.compile(r"""\b([\w-]{1,99})["']?[ \t]*[=:][ \t]*["']?([^\s"'{]*)""")
-_NUMBER_OR_SWITCH = re.compile(r"(-?\d{1,3}(\.\d*)?(e[-+]?\d\d?)?|true|false|yes|no|on|off|null|none)[,;}]*", re.I)
+# Settings that are no credentials: a number, a switch, a list, a variable, or a word such as that of `SORT_KEY=energy`.
+_HARMLESS = re.compile(
+    r"[\w-]+=((-?\d{1,3}(\.\d*)?(e[-+]?\d\d?)?|true|false|yes|no|on|off|null|none|read|write)[,;}]*|\[.*|\$(?-i:[A-Z_]*))"
+    r"|(?!.*(api|access|secret|private))\w+_key=[a-z_]{1,12}",
+    re.IGNORECASE,
+)
 
 
 class _Line(NamedTuple):
@@ -80,9 +85,10 @@ def holds_secret(path: Path, name: Sequence[str]) -> bool:
     with suppress(OSError):
         if path.is_file() and path.stat().st_size < 1 << 16:
             text = path.read_text("utf-8", "replace")
-    has_settings = any(part.startswith(".") or part.endswith(".env") for part in name if part != "..")
+    parts = name if path.suffix in ("", ".json", ".yml", ".yaml", ".toml", ".ini", ".cfg", ".conf") else name[-1:]
+    has_settings = any(part.startswith(".") or part.endswith(".env") for part in parts if part != "..")
     settings = _SETTING.findall(text) if has_settings else []
-    has_one = any(looks_secret(key, value) and not _NUMBER_OR_SWITCH.fullmatch(value) for key, value in settings)
+    has_one = any(looks_secret(key, value) and not _HARMLESS.fullmatch(f"{key}={value}") for key, value in settings)
     return has_one or bool(_PRIVATE_KEY.search(text))
 
 

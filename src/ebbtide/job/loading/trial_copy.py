@@ -30,6 +30,7 @@ class TrialCopy:
         self.top, self._copies = top, copies  # as in `Plan`
         self.looked_at: set[Path] = set()  # originals that the job has found without their being shipped
         self.read: set[Path] = set()  # those of them that it has opened
+        self.listed: set[Path] = set()  # folders
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
         self._hollow: set[Path] = set()
         self._removed: set[Path] = set()
@@ -60,6 +61,11 @@ class TrialCopy:
         with self.unwatched():
             is_file = self.holds(path := os.path.normpath(path)) and os.path.isfile(path)
             return is_file and version_of(path) != self._versions.get(Path(self.original_of(path)))
+
+    def found_by_name(self) -> set[Path]:
+        """The files that the job has sought and left as they were. Compiled code may have read them unseen."""
+        sought = {str(self.place_of(one)): one for one in self.looked_at if self.listed.isdisjoint(one.parents)}
+        return {one for place, one in sought.items() if os.path.isfile(place) and not self.was_written(place)}
 
     @contextmanager
     def unwatched(self) -> Iterator[bool]:
@@ -105,6 +111,7 @@ class TrialCopy:
 
     def _list(self, path: Any) -> None:
         if folder := self._look_for(path, 0):
+            self.listed.add(folder)
             with self.unwatched(), suppress(OSError):
                 for original in folder.iterdir():
                     with suppress(OSError):

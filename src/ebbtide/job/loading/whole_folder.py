@@ -17,6 +17,7 @@ from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, UNLESS_SPELT,
 from ebbtide.job.loading.project import Plan
 
 MOST_BYTES, MOST_FILES = 1 << 30, 20_000  # apart from those that `include` names
+HELD_PREFIX = "ebbtide-array-"  # of the folder of `HeldFiles`. TMPDIR may lie in the directory
 _MOST_LINKS = 40  # that Linux follows in one path
 
 _Name = tuple[str, ...]  # the parts of a path from the directory, which may lead through links
@@ -130,8 +131,8 @@ class _Walk:
             raise JobError(f"cannot ship {path}: it is a pipe, a socket or a device; list it in {IGNORE_FILE}")
 
     def _leaves_out(self, path: Path, name: _Name) -> bool:
-        if self._spelt is not None:
-            return path.name in UNLESS_SPELT
+        if (is_held := path.name.startswith(HELD_PREFIX)) or self._spelt is not None:
+            return is_held or path.name in UNLESS_SPELT
         return self.ignore_file.ignores(name, os.path.isdir(path)) or os.path.exists(path / "pyvenv.cfg")
 
     def _behind(self, link: Path, name: _Name) -> Iterator[tuple[Path, _Name]]:
