@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** Of a proxy's own errors, only 408, 429 and 502 to 504 were retried.
 
-**Fix.** So is any 5xx that is not a controller's reply. Requests carry idempotency keys, so a repeat is safe.
+**Fix.** So is any status above 500, and a 500 that does not look like a controller's reply. Requests carry idempotency keys, so a repeat is safe.
 
 **Test.** `tests/programs/test_run.py`.

@@ -346,9 +346,9 @@ def test_a_program_is_not_sent_to_a_cluster_that_would_misplace_its_files(client
     assert len(client.jobs()) == jobs
 
 
-@pytest.mark.parametrize("status", [500, 507, 520])
-def test_a_proxys_own_error_is_retried(client, monkeypatch, status):
-    once, replies = client._transport._once, [(status, b"<html>")]
+@pytest.mark.parametrize(("status", "body"), [(500, b"<html>"), (520, b"<html>"), (502, b'{"error": "Bad Gateway"}')])
+def test_a_proxys_own_error_is_retried(client, monkeypatch, status, body):
+    once, replies = client._transport._once, [(status, body)]
     monkeypatch.setattr(client._transport, "_once", lambda *request: replies.pop() if replies else once(*request))
     client.jobs()
     assert not replies

@@ -225,7 +225,7 @@ def _passing_trouble(address: str, status: int, reply: bytes) -> str:
             return text
         advice = "must accept bodies of 64 MiB" if status == 413 else "must pass on all below this address"
         raise ClientError(f"{address}: {text}. A proxy {advice}") from None
-    if status != 503:
+    if status <= 500:  # above that a controller sends only 503, and a proxy may send JSON too
         raise RefusedError(status, problem.error, problem.code) if status < 500 else ClientError(problem.error)
     return problem.error
 
