@@ -174,3 +174,6 @@ and clients read unfinished programs. No answer that was checked was wrong. A ru
 | 9303 | `--sharing` | e8ffb20 | 326 | 16 | 17 GiB | **ended** for want of disk, after its last fault. It **would have failed** 2 checks of coverage, `freeze_suspended` and `kill_agent`. Four jobs shared cores. |
 | 9304 | `--sharing --head-start` | 9b52c28 | 330 | 41 | 22 GiB | clean, on 183,097 facts. Eight jobs shared cores. |
 | 9305 | `--large` | 14b850f | 211 | 6 | 32 GiB | **ended** for want of disk |
+| 9306 | `--large --embedded` | | 0 | 0 | | did not start, since those options do not go together |
+| 9307 | `--sharing` | 14b850f | 318 | 17 | 26 GiB | **ended** for want of disk, near its last fault. It **had missed** 2 checks of coverage: `freeze_floating`, and a fault on a Python job's floating ranks. Nine jobs shared cores. |
+| 9308 | | 38789f6 | 323 | 29 | 21 GiB | clean, on 116,720 facts |
