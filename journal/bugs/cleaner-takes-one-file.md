@@ -11,5 +11,6 @@ Status: partly fixed
 The journal also logs the start and end of each call on a name. So a removal is noticed even if the job itself removes and remakes that name between the same two saves.
 
 **Left.** A Python job's `TMPDIR` has no journal, and is not checked. Its files keep their times through a move, so a cleaner can take an old one, as it can under `mpiexec`.
+Nor is a removal noticed below [a folder that the job renames](busy-folder-loses-files.md) between the same two saves.
 
 **Test.** `tests/directory/test_own_tree.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -218,3 +218,13 @@ def test_messages_decide_which_rank_has_written_last_and_one_rank_wins_each_mkdi
             assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
             client.save_files(job, tmp_path / job)
             assert (tmp_path / job / "best").read_text() == "19"
+
+
+def test_a_job_goes_on_though_the_shared_folder_has_attempts_from_after_its_backup(cluster, pace):
+    with cluster.client() as client:
+        once(client, job := submit(client, "Paced", pace), lambda status: status.iteration)
+        (folder,) = globbed(cluster.directory, f"{JOB_DIRECTORIES}/**/{job}*/elsewhere")
+        (folder / "50").mkdir()
+        kill_a_worker(client, job)
+        pace.unlink()
+        assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error

@@ -1,13 +1,20 @@
 """Known issues of a job's files, in its directory and elsewhere."""
 
+import os
+import sys
 from contextlib import suppress
 
 import pytest
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.snapshot import sources
+from ebbtide.snapshot.errors import Unsavable
 from ebbtide.store.blobs import StoreFullError
 from tests.directory.rig import Job
+from tests.directory.second_writer import FOREIGN, write
+from tests.snapshot.rig import Run
+from tests.snapshot.test_names_and_ids import LUSTRE, PRELUDE, UNTIL_THE_GATE_OPENS
 
 
 def known(reason):
@@ -53,3 +60,64 @@ def test_a_removed_file_survives_a_full_store_a_full_disk_and_the_loss_of_its_ma
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
     assert survey.exists()
+
+
+@known("the notices and the journal go back with the backup")
+def test_a_job_from_a_backup_knows_what_it_has_changed_since(tmp_path):
+    (job := Job(tmp_path)).save()
+    job.ranks[0].append(log := tmp_path / "log", b"once")
+    for later in "shared/job", "store/jobs/job/elsewhere":
+        remove_tree(tmp_path / later)
+    job.restart()
+    assert not log.exists() or job.workers[0].stale_files()
+
+
+@known("nothing shows when a program's rank has read a file last")
+def test_a_program_may_rewrite_a_file_that_its_other_ranks_have_read_long_before(tmp_path):
+    job = Job(tmp_path, "private", shipped={"restart": b"1"}, has_steps=False)
+    job.ranks[1].read("restart")
+    job.save()
+    job.ranks[0].write("restart", b"2")
+    assert job.clash() is None
+
+
+@known("the proof of which lines are the job's is lost with its machine")
+def test_an_outside_log_is_cut_back_though_its_writers_machine_is_lost(tmp_path):
+    job = Job(tmp_path, "private", has_shared=False)
+    job.ranks[0].append(log := tmp_path / "log", b"once")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    job.ranks[0].append(log, b"once")
+    assert log.read_bytes() == b"once"
+
+
+@known("nothing shows that a rank reads only its own bytes")
+def test_blocks_may_fill_one_file_with_no_shared_folder(tmp_path):
+    job = Job(tmp_path, "private", shipped={"table": bytes(3)}, has_shared=False)
+    for rank, calls in job.ranks.items():
+        calls.write("table", b"x", os.O_RDWR, at=rank)
+    assert job.clash() is None
+
+
+@known("only the pieces that the job has changed are compared")
+def test_a_file_is_named_that_a_stranger_has_changed_far_from_the_jobs_write_but_during_it(tmp_path):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 1 << 20)
+
+    (table := tmp_path / "table").write_bytes(bytes(2 << 20))
+    write((job := Job(tmp_path)).ranks[0], table, b"own", 0, meanwhile=intrude)
+    job.restart()
+    assert job.workers[0].stale_files()
+
+
+@known("only a message shows that a rank may have heard from another")
+async def test_a_removed_file_is_not_moved_if_a_rank_may_have_heard_through_a_file_that_another_has_it(monkeypatch):
+    monkeypatch.setattr(sources, "_file_system", lambda path: LUSTRE)
+    code, has_moved = "kept = open('scratch', 'x'); os.path.exists('opened'); os.unlink('scratch')", False
+    async with Run(sys.executable, "-Ic", PRELUDE + code + UNTIL_THE_GATE_OPENS, count_received=lambda: 0) as run:
+        await run.until_printed()
+        with suppress(Unsavable):
+            await run.move()
+            has_moved = True
+    assert not has_moved

@@ -1,0 +1,13 @@
+# A write that a quota refused went unseen
+
+Status: fixed
+
+**Found by** an independent tester (a model). A job completed with half of its output, since the quota had room again at the next save.
+
+**Cause.** A write's result was heard only if the disk had little free space, and a quota does not show there.
+
+**Fix.** The result of every write is heard.
+
+**Cost.** COST
+
+**Test.** `tests/directory/test_own_tree.py`.
