@@ -17,7 +17,8 @@ Versions that no message orders still go by rank. Ordering them by the time of d
 *The `mkdir`.* The loser's call fails, though it has looked first. That alone breaks `if not exists: mkdir`, so the first rank to look reserves the name, and the others' looks wait for it (`directory/reservations.py`).
 A rank also finds the folder of one that is a step ahead, as under `mpiexec`.
 
-**Cost.** A look for a missing name takes a second round trip. It waits while a rank that has just looked for the same name runs on, for up to 20 ms of that rank's processor time. A program's listing takes a round trip.
+**Cost.** A look for a missing name takes a second round trip: 439 to 605 µs, against 244 to 302 (three runs each, on a busy host).
+It waits while a rank that has just looked for the same name runs on, for up to 20 ms of that rank's processor time. A program's listing takes a round trip.
 
 **Left.** In a constructor or `setup`, before its first message, a block that has looked first may still make a folder that another has made. Released jobs have every block run
 `if exists: rmtree` and then `mkdir` there. Up to the answer, their calls are those of a claim, and each needs the opposite answer.

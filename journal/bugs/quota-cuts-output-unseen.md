@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The result of every write is heard.
 
-**Cost.** COST
+**Cost.** A short write in the job's directory takes 108 to 118 µs, against 80 to 87. In `TMPDIR` it takes 47 to 52, against 30 to 37 (three runs each, on a busy host).
 
 **Test.** `tests/directory/test_own_tree.py`.

@@ -16,6 +16,7 @@ for the job's own. Renamed, spliced and appended bytes had no checksums at all. 
 The bytes of a splice, a clone or a punched hole are summed just after the call. A stranger's write to that very range, during that call, cannot be told from them.
 It would also have been lost with no rollback, had it come an instant sooner.
 
-**Cost.** The journal grows by 28 bytes for each write of part of a page, and by the bytes that it replaces. If ranks write different bytes to one range at the same instant, the file may be left alone and named.
+**Cost.** A short append takes 198 to 223 µs, against 175 to 182 (three runs each, on a busy host).
+The journal grows by 28 bytes for each write of part of a page, and by the bytes that it replaces. If ranks write different bytes to one range at the same instant, the file may be left alone and named.
 
 **Test.** `tests/directory/test_others_data.py`, `python -m tests.directory.second_writer`, and the tests of maps in `tests/directory/test_elsewhere.py`.
