@@ -9,7 +9,7 @@ Status: fixed
 **Fix.** They are shipped, and listed. One that may be secret, by its name or its contents, or that would bring them over 1 GiB, refuses the submission until `--include` or `.ebbtideignore` names it.
 
 The first version shipped one file of six for a constructor that listed them and opened the first, and the job completed on that part, as an independent tester (a model) found. A part of a listed folder is now refused.
-A file that the build only seeks by name counts as read, since compiled code may open it unseen.
+A file that the build only seeks by name counts as read, since compiled code may open it unseen. One whose path it only resolves does not.
 
 **Cost.** A job that looks at a `.env` or a very large file which it does not need must now list that in `.ebbtideignore`.
 

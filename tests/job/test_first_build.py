@@ -266,3 +266,9 @@ def test_a_file_that_python_finds_and_other_code_reads_is_shipped(tmp_path, proj
     write(project, {"t": "measured", "log": "old", "job.py": JOB.format(IMPORTS + top)})
     assert project / "log" not in first_build.build("job.py:Solver", [], {})[0].files
     assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == "measured"
+
+
+def test_an_old_output_whose_path_the_build_only_resolves_is_not_shipped(project):
+    top = "pathlib.Path('out').resolve(); os.path.realpath('out')"
+    write(project, {"out": "old", "job.py": JOB.format(IMPORTS + top)})
+    assert project / "out" not in first_build.build("job.py:Solver", [], {})[0].files

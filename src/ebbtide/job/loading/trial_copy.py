@@ -6,6 +6,7 @@ import shutil
 import stat
 import sys
 import threading
+import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -15,6 +16,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.loading.shipping import version_of
 
 _COPIED_AT_A_LOOK_BYTES = 256 << 20  # compiled code may open a file unseen, after Python has asked whether it exists
+_RESOLVERS = os.path.realpath.__code__, Path.resolve.__code__  # which work alike if the file is missing
 _EVENTS_THAT_READ = {"ctypes.dlopen", "os.link", "os.rename", "os.truncate", "os.utime", "sqlite3.connect"}
 _EVENTS_THAT_NAME = {"os.chdir", "os.chmod", "os.remove", "os.rmdir"}
 
@@ -31,6 +33,7 @@ class TrialCopy:
         self.looked_at: set[Path] = set()  # originals that the job has found without their being shipped
         self.read: set[Path] = set()  # those of them that it has opened
         self.listed: set[Path] = set()  # folders
+        self._sought: set[Path] = set()
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
         self._hollow: set[Path] = set()
         self._removed: set[Path] = set()
@@ -64,7 +67,8 @@ class TrialCopy:
 
     def found_by_name(self) -> set[Path]:
         """The files that the job has sought and left as they were. Compiled code may have read them unseen."""
-        sought = {str(self.place_of(one)): one for one in self.looked_at if self.listed.isdisjoint(one.parents)}
+        unshipped = self._sought & self.looked_at
+        sought = {str(self.place_of(one)): one for one in unshipped if self.listed.isdisjoint(one.parents)}
         return {one for place, one in sought.items() if os.path.isfile(place) and not self.was_written(place)}
 
     @contextmanager
@@ -90,7 +94,9 @@ class TrialCopy:
     def _watched(self, call: Callable[..., Any]) -> Callable[..., Any]:
         def look(path: Any, *arguments: Any, **options: Any) -> Any:
             if options.get("dir_fd") is None:
-                self._look_for(path, _COPIED_AT_A_LOOK_BYTES)
+                original = self._look_for(path, _COPIED_AT_A_LOOK_BYTES)
+                callers = {frame.f_code for frame, _ in traceback.walk_stack(sys._getframe())}
+                self._sought.update([original] if original and callers.isdisjoint(_RESOLVERS) else [])
             return call(path, *arguments, **options)
 
         watched = functools.wraps(call)(functools.partial(look))  # like a built-in, it does not become a method
