@@ -63,7 +63,12 @@ def test_the_bindings_of_an_older_mpich_work(build, source, wrapper):
 @pytest.mark.parametrize("machines", [1, 2])
 def test_a_signal_handler_ends_open_mpi_while_its_rank_waits(build, machines):
     program = build("rare_calls.c", compiler=OPEN_MPI_4)
-    assert run_ranks([program, "finalize_in_handler"], 2, machines=machines) == [""] * 2
+    assert run_ranks([program, "finalize_in_a_nap"], 2, machines=machines) == [""] * 2
+
+
+@pytest.mark.alone
+def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):
+    assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "finalize_in_handler"], 2) == [""] * 2
 
 
 def test_a_rank_serves_reads_only_from_within_an_open_region(build):

@@ -57,3 +57,19 @@ async def test_mremap_moves_memory_from_before_a_save_together_with_memory_from_
         await run.until_printed()
         await getattr(run, act)()
         assert await run.finish() == "right"
+
+
+@pytest.mark.alone
+async def test_a_move_does_not_lengthen_a_usleep():
+    code = """
+import ctypes, time
+usleep, began = ctypes.CDLL(None).usleep, time.monotonic()
+print("ready", flush=True)
+usleep(6_000_000)
+print(time.monotonic() - began)
+"""
+    async with Run(sys.executable, "-c", code) as run:
+        await run.until_printed()
+        await asyncio.sleep(2)
+        await run.move()
+        assert float(await run.finish()) < 7.5

@@ -50,12 +50,20 @@ static void fork_in_handler(void) {
     ualarm(0, 0);
 }
 
+static void end_now(int number) { _exit(MPI_Finalize()); }
+
+static void finalize_in_handler(void) {
+    signal(SIGALRM, end_now);
+    alarm(1);
+    MPI_Recv(NULL, 0, MPI_INT, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+}
+
 static void end_if_asleep(int number, siginfo_t* about, void* context) {
     if (gettid() == getpid() && ((ucontext_t*)context)->uc_mcontext.gregs[REG_RAX] == -EINTR) _exit(MPI_Finalize());
     ualarm(50000, 0);
 }
 
-static void finalize_in_handler(void) {
+static void finalize_in_a_nap(void) {
     sigaction(SIGALRM, &(struct sigaction){.sa_sigaction = end_if_asleep, .sa_flags = SA_SIGINFO}, NULL);
     ualarm(200000, 0);
     MPI_Recv(NULL, 0, MPI_INT, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -173,7 +181,8 @@ int main(int count, char** arguments) {
         MPI_Init(NULL, NULL);
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
-               DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order));
+               DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
+               DO(finalize_in_a_nap));
         MPI_Finalize();
     }
     puts("done");
