@@ -15,7 +15,8 @@ class Keeper(ebbtide.Job):
     blocks = 2
     def __init__(self, steps): self.steps = steps
     def cache(self, block):
-        Path("deck").write_text(str(self.steps))
+        (draft := Path(f"deck-{block.index}")).write_text(str(self.steps))
+        draft.replace("deck")  # in shared mode the other block may be reading it already
         os.makedirs(own := Path(str(block.index)), exist_ok=True)
         database = sqlite3.connect(own / "db", isolation_level=None)
         database.executescript("pragma journal_mode=wal; pragma synchronous=off; create table if not exists rows(i)")
