@@ -157,3 +157,14 @@ def test_ranks_whose_directory_is_on_their_own_machine_never_run_beside_anothers
     worker = MagicMock(_settings=SimpleNamespace(is_confined=True, machine="a"))
     ProcessRanks.order(worker, interface.Open(1, [0, 1], dict(enumerate(machines))))
     assert [type(call.args[0]) for call in worker._background.emit.call_args_list] == [answer]
+
+
+def test_a_job_whose_untraced_ranks_may_have_changed_outside_files_runs_again_only_on_request(world):
+    world.coordinator(job := world.start()).is_untraced = True
+    world.run(2)
+    world.kill_machine(world.tasks(job)[0].machine)
+    world.take_over()
+    world.until(lambda: world.status(job).error or world.status(job).term > 1, 60)
+    assert "cannot be undone" in (world.status(job).error or "")
+    ask(world, "resume", job)
+    runs(world, job, 60)

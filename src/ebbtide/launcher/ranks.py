@@ -78,7 +78,8 @@ class ProcessRanks:
                 why = f"ranks on {self._settings.machine} cannot be traced, and so must share their files with the rest"
                 self._background.emit(interface.Failed(f"{why}, {NO_SHARED_FOLDER}"))
             case interface.Open():
-                self._background.emit(interface.Opened(order.placement, self._placements.open(order)))
+                is_untraced = self._settings.host.mode is Mode.UNTRACED
+                self._background.emit(interface.Opened(order.placement, self._placements.open(order), is_untraced))
                 if self._placements.is_repeated(order):  # a checkpoint is planned, as for a suspension
                     self.order(interface.Reserve())
             case interface.Attach():

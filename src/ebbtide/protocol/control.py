@@ -279,3 +279,4 @@ class JobReport(Struct, frozen=True, tag=True):
     # seconds for which it used a processor, did not wait for other ranks, and its worker waited for a core.
     ranks: bytes = b""
     made_at: float | None = None  # on the coordinator's own clock
+    is_untraced: bool = False  # some ranks have no tracer, so nothing notes what they change outside their directory

@@ -290,6 +290,7 @@ class PlacementOpen(_Message, frozen=True):
 
     number: int
     contact: bytes
+    is_untraced: bool = False
 
 
 class Still(_Message, frozen=True):

@@ -180,6 +180,7 @@ class JobRecord(Record):
     breakdowns: int = 0  # attempts since it last made progress that machines broke, though none of them was lost
     may_turn_back: bool = False  # to `unrestored`, since no later attempt has run or has undone anything
     may_give_up: CheckpointRef | None = None  # it has failed over this one, and was told that a resume may give it up
+    ran_untraced: bool = False  # in its newest attempt that has had tasks. See `JobReport.is_untraced`
 
     @classmethod
     def new(cls, submitted: SpecRecord, arithmetic: str = "") -> Self:

@@ -33,6 +33,7 @@ class Attempt:
         self.failed: str | None = None  # the job's own error, which ends the job
         self.loss: str | None = None  # as in `peer.Failed`
         self.lacks_upload = False  # likewise
+        self.is_untraced = False  # as in `JobReport`
         self.stale_files: list[str] = []  # as in `peer.Done`
         self.first_makers: dict[bytes, int] = {}  # as in `peer.FirstMaker`
         self.directive: Directive | None = None

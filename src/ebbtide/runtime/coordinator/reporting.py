@@ -72,7 +72,18 @@ class Reporter:
         trouble = is_immovable, checkpointer.trouble, attempt.holds.unsavable, attempt.stale_files, broken, failed
         times = self._started_at, self._load_read_at
         copying = checkpointer.copies.is_wanted, checkpointer.copies.offer
-        summary = phase, seen, reconfig.settled, self.holding, offer, has_newer, trouble, times, copying
+        summary = (
+            phase,
+            seen,
+            reconfig.settled,
+            self.holding,
+            offer,
+            has_newer,
+            trouble,
+            times,
+            copying,
+            attempt.is_untraced,
+        )
         changed, self._reported = summary != self._reported, summary
         if not changed and not heartbeat:
             return []
@@ -107,6 +118,7 @@ class Reporter:
             loss=self._loss(attempt.loss) if failed and attempt.loss else None,
             ranks=self.rank_use.take(),
             made_at=now,
+            is_untraced=attempt.is_untraced,
             lacks_upload=attempt.lacks_upload,
             wants_copies=checkpointer.copies.is_wanted,
             copy=checkpointer.copies.offer,

@@ -111,6 +111,9 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         job.log.decision(now, "grant", grant.reason)
         return
     job.begin_attempt(now)
+    if record.ran_untraced:
+        record.ran_untraced = False
+        job.log.event(now, "files", "what its untraced ranks changed outside its directory has not been undone")
     if backfill:
         record.backfill = backfill
         job.log.decision(now, "backfill", f"it starts ahead of its turn, since {_GROUNDS[backfill]}")
@@ -182,7 +185,11 @@ def awaited_ended(job: Job, now: float, other: str, state: JobState | None) -> N
 def may_wait_for_room(job: Job, now: float) -> bool:
     """Whether the job is queued, or could go back to the queue at little cost."""
     record = job.record
-    if job.room.is_ignored or (job.is_attempt_inherited and job.room.saved_at is None):
+    if (
+        (record.ran_untraced and job.has_tasks)
+        or job.room.is_ignored
+        or (job.is_attempt_inherited and job.room.saved_at is None)
+    ):
         return False
     unsaved_s = min(job.attempt_s(now), now - (job.room.saved_at or 0.0))
     loses_little = unsaved_s < job.context.tuning.suspend_s and job.attempt.phase != "finishing"

@@ -248,6 +248,10 @@ def _share_files(job: Job, now: float, broken: Broken) -> None:
 
 def _try_again(job: Job, now: float, cause: str) -> None:
     record = job.record
+    if record.ran_untraced and record.stop_cause in (None, "preempt"):
+        why = "its ranks were not traced, so what they changed outside its directory cannot be undone"
+        fail(job, now, f"{cause}; {why}. Put any such files back, and `ebbtide resume` runs it again")
+        return
     if record.only_saves:
         job.log.event(now, "saving", f"attempt {record.term} has ended: {cause}")
     else:

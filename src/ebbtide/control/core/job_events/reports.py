@@ -41,6 +41,12 @@ def update_members(job: Job, now: float, membership: Membership) -> None:
             job.log.decision(now, "declined", f"assignment {number} was declined: {declined}")
 
 
+def update_tracing(job: Job, is_untraced: bool) -> None:
+    if is_untraced and not job.record.ran_untraced:
+        job.record.ran_untraced = True
+        job.save()
+
+
 def update_phase(job: Job, now: float, phase: Phase) -> None:
     if phase != job.attempt.phase:
         job.attempt.phase, job.attempt.trouble_since = phase, job.attempt.trouble_since and now
