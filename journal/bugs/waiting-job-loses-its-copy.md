@@ -14,7 +14,8 @@ is shut down or is given up. A copy gets three such attempts, of three minutes e
 
 Restoring the ranks on fewer workers than the job's least was rejected, since they may not fit in memory.
 
-**Cost.** Machines that come during the upload wait for its end.
+At first, machines that came during the upload waited for its end. A tester (a model) showed that this lost the copy if the store was full, or slower than the notice.
+The job now gives up the upload, and restarts from its copy.
 
-**Test.** The last three tests of `tests/sim/test_copies.py`, and
+**Test.** The last four tests of `tests/sim/test_copies.py`, and
 `tests/faults/test_fast_copies.py::test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained`.

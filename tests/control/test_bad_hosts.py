@@ -154,7 +154,7 @@ async def test_a_host_that_lacks_a_programs_python_ends_only_the_attempt(monkeyp
 
 @pytest.mark.parametrize(("machines", "answer"), [("aa", interface.Opened), ("ab", interface.Failed)])
 def test_ranks_whose_directory_is_on_their_own_machine_never_run_beside_anothers(machines, answer):
-    worker = MagicMock(_settings=SimpleNamespace(is_confined=True, machine="a"))
+    worker = MagicMock(_settings=SimpleNamespace(is_confined=True, machine="a", host=MagicMock()))
     ProcessRanks.order(worker, interface.Open(1, [0, 1], dict(enumerate(machines))))
     assert [type(call.args[0]) for call in worker._background.emit.call_args_list] == [answer]
 

@@ -570,3 +570,15 @@ def test_checkpoints_that_stay_costly_keep_to_their_share(tell):
     story.world.until(lambda: story.times("saved"))
     story.world.run(400)
     assert len(story.times("saved")) == 2
+
+
+def test_a_job_does_not_wait_for_a_slow_save_of_its_copy_once_its_machines_have_come(tell):
+    story = tell()
+    (copy, _), world = wait_on_one_holder(story), story.world
+    story.upload_s = 170
+    world.faults.preempt()
+    world.until(lambda: story.record.only_saves, within_s=5)
+    world.records.holder.core.machines.set_limits(6, None)
+    assert story.await_recovery() == copy.ref.iteration
+    story.upload_s = 1
+    world.finish()

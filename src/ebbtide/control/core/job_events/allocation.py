@@ -24,8 +24,9 @@ def demand(job: Job, now: float) -> Demand | None:
     pinned = pinned and max(pinned, job.limits_within_memory.min_workers)
     coordinator, others, members, busy = None, [], job.restarts.former_slots, False
     stage = Stage.NEW if record.state == "queued" else Stage.RECOVERING
-    if record.only_saves:  # it goes on asking for machines, and takes them once it has saved
-        others, busy = [*tasks.machines(), *(job.work.copy.holders if job.work.copy else ())], True
+    if record.only_saves:  # it goes on asking for machines, and takes them at once unless it is to stop
+        others = [*tasks.machines(), *(job.work.copy.holders if job.work.copy else ())]
+        busy = bool(record.failing or record.stop_cause or job.attempt.broken) or not job.search.is_current(now)
     elif job.has_tasks:
         stage = Stage.RUNNING
         members = tasks.assigned if tasks.in_flight else tasks.member_slots or tasks.held
@@ -69,14 +70,14 @@ def demand(job: Job, now: float) -> Demand | None:
         ran_on = math.ceil(tasks.record.claim or len(last.workers)) if last else 0
         own = max(record.granted_pin or record.limits.workers, job.limits_within_memory.min_workers)
         demand.size_before_pin = max(own, min(record.memory_floor, ran_on))
-    if tasks.in_flight:
+    if tasks.in_flight and stage is Stage.RUNNING:
         demand.fallback = tasks.fallback
     demand.suspects, demand.barred = job.restarts.suspects.rank(now)
     demand.may_be_at_fault = bool(record.fruitless or record.kills)
     has_published = record.saved is not None and (record.kept_output or not record.set_aside)
     if job.has_tasks or job.work.newest or has_published:  # otherwise any machine will do
         demand.arithmetic = record.arithmetic
-    if not job.has_tasks:  # its workers must all be alike, since they may import a library at any time
+    if stage is not Stage.RUNNING:  # its workers must all be alike, since they may import a library at any time
         demand.unused_libraries = job.work.unused_libraries
     awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint
     return demand.backing_off() if now < job.restarts.retry_at or awaits_store else demand
@@ -84,6 +85,8 @@ def demand(job: Job, now: float) -> Demand | None:
 
 def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) -> None:
     """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
+    if job.record.only_saves and job.has_tasks:  # a restore is quicker than the upload, and makes a new copy
+        job.next_attempt(now, Event.ROLL_BACK, "its machines have come")
     record, had_tasks, before, claim_facts = job.record, job.has_tasks, job.size, _claim_facts(job, now)
     record.only_saves |= bool(record.failing)
     assignment = job.tasks.assign(now, record.term, grant)
