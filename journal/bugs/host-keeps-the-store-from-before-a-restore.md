@@ -1,6 +1,6 @@
 # After a restore, a host saves into the folder that was moved away
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). The operator moved `stores.checkpoints` aside and copied a backup into its place, while a host had the old folder bind-mounted.
 A job was shown as saved and completed, but its result lay in the old folder.
@@ -16,5 +16,8 @@ A nonce that each leader writes, and that machines must see, was rejected: it mi
 
 **Cost.** In such a folder each save takes a listing, and is recorded one report later, which is about a second. A folder that is exchanged under a running leader is noticed only within 5 s;
 the manual's restore stops the cluster first.
+
+**Still open.** The leader does not look for the output to which a checkpoint links, its own or that of earlier ones. A tester (a model) had such a job complete with output that could not be read,
+when only its coordinator was on a sound host. The leader would have to follow those links back to the recorded checkpoint, which has not been tried. `tests/known_issues/test_stale_mounts.py` shows it.
 
 **Test.** `tests/control/test_copied_store.py`. On two joined hosts, one with the old folder bind-mounted, a job rolled back once and completed on the other with its result.

@@ -9,6 +9,7 @@ from itertools import combinations
 from ebbtide.control.core import outbox, records
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
+from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.copies import CopyJudge
@@ -76,6 +77,7 @@ class Job:
     images: set[str] = field(default_factory=set)  # those of them that only a restore reads
     requests: list[str | None] = field(default_factory=lambda: [None])
     asked: set[str] = field(default_factory=set)
+    granted: set[int] = field(default_factory=set)  # the attempts that have been given workers to run on
     damaged: bool = False
     origin: CheckpointRef | None = None
 
@@ -157,6 +159,8 @@ class Judge:
         self._cut_short |= self._steps_left != 0
         self._steps_left = len(batch.steps)
         for event, facts in batch.notes:
+            if event == "assignment" and not facts["only_saves"]:
+                self.jobs[facts["job"]].granted.add(facts["term"])
             if event == "term" and facts["state"] != "queued":
                 attempt, kept = facts["term"] - 1, facts["restore"].iteration if facts["restore"] else 0
             elif event == "ended":
@@ -403,12 +407,24 @@ class Judge:
         else:
             return
         tasks = [(number, task) for number, task in job.tasks.items() if task.term == old.term and task.vital]
-        excused = lost_copy or old.only_saves or any(self._troubled(name, number, task) for number, task in tasks)
+        excused = (
+            lost_copy
+            or self._has_saved_or_yielded(name, job, old, new)
+            or any(self._troubled(name, number, task) for number, task in tasks)
+        )
         # Damage excuses only the attempt that found it: one that began from a checkpoint which is now given up.
         excused |= job.damaged and old.restore in old.checkpoints and old.restore not in new.checkpoints
         stopped = self._torn_down or not job.asked.isdisjoint(("suspend", "change_limits", "resume"))
         suspended = stopped and new.rollbacks == old.rollbacks and new.setbacks <= old.setbacks
         demand(excused or suspended or resumed, "attempt %d of %s ends, and no fault excuses it", old.term, name)
+
+    def _has_saved_or_yielded(self, name, job, old, new):
+        """An attempt that only saves may also end if its time is up, or if faults have taken a part of the copy."""
+        if not (old.only_saves and (copy := old.restore_copy)):
+            return False
+        has_saved = new.checkpoints and new.checkpoints[-1].iteration >= copy.ref.iteration
+        age_s = self.kernel.now - min(task.since for task in job.tasks.values() if task.term == old.term)
+        return has_saved or new.term in job.granted or age_s >= RESCUE_S or self.copies._may_be_lost(name, copy)
 
     def _check_saved(self, name, job, ref):
         job.needs[ref.key] = [ref.key]
