@@ -26,3 +26,12 @@ An independent tester (a model) saw one of MPICH's tests of one-sided calls, `ma
 | remove | 219, 309, 212 | 433, 434, 437 | 177, 238, 180 | 401, 410, 402 |
 
 A Python job that has switched to shared mode now has its reads traced, so that a race for a scratch file is seen. The costs of spooled output, of restores and of a program's paths were not measured.
+
+**Hearing every write's result, and reserving names in private mode:** the same calls, with runs alternating between abf83d32 and c7b1202d on 32 idle cores. Each figure is from the second of a run's three jobs.
+
+| | private, before | after | shared, before | after |
+| --- | --- | --- | --- | --- |
+| append | 167, 158, 245 | 217, 214, 318 | 145, 145, 147 | 190, 190, 197 |
+| a new missing name | 569, 597, 708 | 1102, 972, 1068 | 184, 196, 186 | 184, 186, 194 |
+| new file | 1167, 1130, 1141 | 1364, 1312, 1429 | 1338, 1387, 1368 | 1468, 1511, 1530 |
+| write 8 MiB and rename it | 4433, 4020, 4171 | 8979, 4104, 4347 | 5340, 5066, 5112 | 5494, 6799, 5516 |
