@@ -13,4 +13,6 @@ A file that the build only seeks by name counts as read, since compiled code may
 
 **Cost.** A job that looks at a `.env` or a very large file which it does not need must now list that in `.ebbtideignore`.
 
+A module that the build only read was at first planned as code, so that its stale `BUNDLE` refused the job. It now goes as data.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -1,6 +1,6 @@
 # Piped input that was cut short passed for the whole
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). After Ctrl-C on `producer | ebbtide run`, the resumed job completed on a part of its
 input. After a limit, or the loss of a piece, it waited in silence. `nohup` failed, a pause in a non-blocking pipe ended it, a
@@ -18,4 +18,4 @@ An independent tester (a model) found that this failed a busy job whose side thr
 **What is left to `stall_s`.** A wait with a timeout, for other descriptors too, or in a side thread, is also how a right program looks for a key press. And a submitter whose whole host is lost looks like one that sleeps.
 Neither can be failed at once without failing right jobs. Neither ever sees an end of its input, so no cut passes for the whole.
 
-**Test.** `tests/programs/test_streams.py`.
+**Test.** `tests/programs/test_streams.py`. What is left is in `tests/known_issues/test_cut_input.py`.

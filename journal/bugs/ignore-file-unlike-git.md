@@ -15,4 +15,6 @@ It differs from git on purpose in one way: `name/` also leaves out a link to a f
 That is a fault of git's, against its own manual, and was mended by its patch "match_pathname(): give fnmatch one char of prefix context". No reading suits both kinds of git,
 so both are computed, and a name on which they disagree is refused. Of 3,000 drawn files, each that was accepted gave the list of both git 2.39.5 and git 2.56.0.
 
+An independent tester (a model) later found that an escaped slash did not match. It now does.
+
 **Test.** `tests/programs/test_shipping.py` compares 300 drawn files with `git ls-files`, with `da**` among their words.

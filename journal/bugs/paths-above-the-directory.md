@@ -1,6 +1,6 @@
 # The directory lost its name, and `..` found nothing
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). A wrapper that reads `$(basename $PWD).in` or `../shared.dat` took its default, with
 status 0. `../code/params` was the directory's own `params`.
@@ -17,4 +17,6 @@ which `mkdir -p` does too. It now merges both folders when one is read, and note
 An independent tester (a model) found two faults in that. A shipped file that the job had renamed was still listed. And Python's own listing of a linked script's folder counted as a miss,
 so a Python process's first listing of a folder with shipped Python code is not noted.
 
-**Test.** `tests/programs/test_run.py`.
+**Left.** That exemption also hides a program's own first listing of such a folder. And a folder above that the machine lacks is not noted if it is named by its absolute path.
+
+**Test.** `tests/programs/test_run.py`. What is left is in `tests/known_issues/test_paths_above.py`.

@@ -77,29 +77,25 @@ async def start_beside(machine, neighbour):
     await machine.advance(job, 5)
 
 
-WITH_SHORT_ITERATIONS = [
+NEIGHBOURS = [
     pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
     pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
+    pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
+    pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
 ]
 
 
 @pytest.mark.alone  # the clock goes on while a busy host runs neither job
-@pytest.mark.parametrize(
-    "neighbour",
-    [
-        *WITH_SHORT_ITERATIONS,
-        pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
-        pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
-    ],
-)
+@pytest.mark.parametrize("neighbour", NEIGHBOURS)
 async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
     await start_beside(machine, neighbour)
     assert await cores_had(machine, "job", 4) > 0.7
     machine.audit_cores()
 
 
-@pytest.mark.parametrize("neighbour", WITH_SHORT_ITERATIONS)
+@pytest.mark.parametrize("neighbour", NEIGHBOURS)
 async def test_a_job_keeps_its_part_of_what_a_busy_host_leaves_to_it_and_its_neighbour(machine, neighbour):
+    """A neighbour that ends no iteration reports no work, and then this shows only that the job gets on."""
     await start_beside(machine, neighbour)
     own, others = await asyncio.gather(cores_had(machine, "job", 4), cores_had(machine, "neighbour", 4))
     assert own > 0.7 * (own + others) / 2

@@ -272,3 +272,14 @@ def test_an_old_output_whose_path_the_build_only_resolves_is_not_shipped(project
     top = "pathlib.Path('out').resolve(); os.path.realpath('out')"
     write(project, {"out": "old", "job.py": JOB.format(IMPORTS + top)})
     assert project / "out" not in first_build.build("job.py:Solver", [], {})[0].files
+
+
+def test_a_module_that_the_build_only_reads_is_shipped_as_data(project):
+    write(project, {"old.py": "BUNDLE = ['gone.dat']", "job.py": JOB.format(IMPORTS + "open('old.py').close()")})
+    assert project / "old.py" in first_build.build("job.py:Solver", [], {})[0].files
+
+
+def test_a_secret_above_the_jobs_folder_gets_advice_that_can_be_followed(project):
+    write(project, {"../.env": "API_KEY=abcdefgh", "job.py": JOB.format(IMPORTS + "open('../.env').close()")})
+    with pytest.raises(JobError, match="Move it into the job's folder"):
+        first_build.build("job.py:Solver", [], {})

@@ -222,3 +222,8 @@ def test_a_setting_that_is_plainly_no_credential_is_shipped(case, text):
 def test_code_in_a_hidden_folder_is_not_read_as_settings(case):
     write(case, {".deps/yaml/parser.py": "token = self.get_token()"})
     assert not whole_folder.plan_folder(case).withheld
+
+
+def test_an_escaped_slash_is_a_slash_as_under_git(case):
+    write(case, {"a/b": "", "a/c": "", ".ebbtideignore": "a\\/b\n"})
+    assert os.listdir(shipped(case) / "a") == ["c"]

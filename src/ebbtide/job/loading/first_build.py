@@ -59,7 +59,7 @@ def build(
     built = attempt(planning(plan, target, include), sees_all=True)
     chosen = planning(plan, target, include, built.seen)
     if data := _unnamed_data(chosen, built):
-        built.seen.files.extend(map(str, data))
+        built.seen.data.extend(map(str, data))
         chosen = planning(plan, target, include, built.seen)
     check_bundles(chosen, built.seen)
     unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
@@ -108,9 +108,10 @@ def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
             data.append(path)
             room -= size
         elif not any(IgnoreFile(home).ignores(one.parts, one != name) for one in (name, *name.parents[:-1])):
+            first = "Move it into the job's folder, and name" if ".." in name.parts else "Name"
             raise JobError(
                 f"building the job reads {name}, which {why}, and so is not shipped unasked. "
-                f"Name what the blocks need with --include or, if they can do without it, list it in {IGNORE_FILE}"
+                f"{first} what the blocks need with --include or, if they can do without it, list it in {IGNORE_FILE}"
             )
     return data
 

@@ -95,7 +95,8 @@ def holds_secret(path: Path, name: Sequence[str]) -> bool:
 def _parse(line: str) -> _Line:
     pattern = _WITHOUT_LAST_SPACES.findall(line)[0].removeprefix("!")
     body = os.fsencode(pattern.removesuffix("/"))
-    return _Line(body.removeprefix(b"/").split(b"/"), b"/" in body, pattern.endswith("/"), line.startswith("!"), line)
+    parts = re.sub(rb"(\\[^/])|\\(?=/)", rb"\1", body.removeprefix(b"/")).split(b"/")  # an escaped slash is a slash
+    return _Line(parts, b"/" in body, pattern.endswith("/"), line.startswith("!"), line)
 
 
 def _matches(pattern: list[bytes], parts: list[bytes]) -> bool:

@@ -34,9 +34,10 @@ class SeenImports(Struct, frozen=True):
     modules: list[str] = []  # top-level names
     folders: list[str] = []  # that the job added to `sys.path`
     installed: list[str] = []  # the top-level names that it imported from elsewhere
-    files: list[str] = []  # whose code it ran, or whose data it read
+    files: list[str] = []  # whose code it ran
     bundles: dict[str, list[str]] = {}  # the value of `BUNDLE` in each of those that is a module
     entries: dict[str, str] = {}  # the absolute paths by which `sys.path` named any of `folders`
+    data: list[str] = []  # the files that it only read
 
 
 @dataclass(frozen=True)
@@ -269,6 +270,7 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
             wanted += named(needs.patterns, file)
             if package_root and needs.levels and file.is_relative_to(home):
                 modules.append(file.relative_to(home).parts[0])
+    chosen.update(map(Path, seen.data))
     # A folder whose hidden files were named is not empty.
     chosen -= {file.parent for file in chosen} | {file for file in chosen if file.resolve() in private.key_files}
     withheld = {file for file in chosen - spelt if file.suffix != ".py" and holds_secret(file, [file.name])}
