@@ -1,6 +1,6 @@
 # `submit` only warned of a data file that the job reads and nobody names
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the author of [the first build's copy](../first-build-in-a-copy.md) (a model). A constructor that reads `table.txt` if it exists did so at `submit`, and took its default in every block. The job completed.
 
@@ -14,5 +14,9 @@ A file that the build only seeks by name counts as read, since compiled code may
 **Cost.** A job that looks at a `.env` or a very large file which it does not need must now list that in `.ebbtideignore`.
 
 A module that the build only read was at first planned as code, so that its stale `BUNDLE` refused the job. It now goes as data.
+
+Another tester found that a build which listed six folders, and read a file in one, got only that one. It is now refused.
+
+**Left.** Files that a build only lists are neither shipped nor named, since a listing does not show which of them are wanted. See `tests/known_issues/test_absolute_paths_at_submission.py`.
 
 **Test.** `tests/job/test_first_build.py`.

@@ -283,3 +283,12 @@ def test_a_secret_above_the_jobs_folder_gets_advice_that_can_be_followed(project
     write(project, {"../.env": "API_KEY=abcdefgh", "job.py": JOB.format(IMPORTS + "open('../.env').close()")})
     with pytest.raises(JobError, match="Move it into the job's folder"):
         first_build.build("job.py:Solver", [], {})
+
+
+def test_a_build_that_lists_folders_gets_all_of_their_files_or_is_refused(project):
+    write(project, {f"cases/{number}/p": "10" for number in range(3)})
+    write(project, {"job.py": JOB.format(IMPORTS + "open(f'cases/{min(os.listdir(\"cases\"))}/p').close()")})
+    with pytest.raises(JobError, match="reads cases/0/p, which is one of several"):
+        first_build.build("job.py:Solver", [], {})
+    write(project, {"job.py": JOB.format(IMPORTS + "import glob; glob.glob('cases/*/p')")})
+    assert {*project.glob("cases/*/p")} < {*first_build.build("job.py:Solver", [], {})[0].files}

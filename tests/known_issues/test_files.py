@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.snapshot import sources
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.store.blobs import StoreFullError
@@ -121,3 +121,13 @@ async def test_a_removed_file_is_not_moved_if_a_rank_may_have_heard_through_a_fi
             await run.move()
             has_moved = True
     assert not has_moved
+
+
+@known("names below a renamed folder may have changed with no record")
+def test_a_cleaner_is_noticed_in_a_folder_that_the_job_has_just_renamed(tmp_path):
+    job = Job(tmp_path, shipped={"running/table": b"old"})
+    job.ranks[0].rename("running", "done")
+    os.unlink(f"{job.ranks[0].cwd}/done/table")
+    with suppress(DirectoryError):
+        job.save()
+        raise AssertionError("the job is saved without its table")

@@ -15,7 +15,7 @@ from ebbtide.directory.first_makers import FORGET, FirstMakers, Maker
 from ebbtide.snapshot.file_events import NotYet
 
 _RESERVED = b"\0reserved/"
-_MOST_NAMES, _MOST_CPU_S, _LONGEST_S = 4, 0.02, 3.0
+_MOST_NAMES, _MOST_CPU_S, _LONGEST_S = 16, 0.02, 3.0
 _LOOK_EVERY_S = 0.002
 
 

@@ -15,7 +15,6 @@ import builtins
 import functools
 import io
 import os
-import posix
 import sys
 from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 
@@ -39,8 +38,8 @@ _LONGEST_NAME_BYTES = 255
 
 def declare_intentions(on_open_to_write: Callable[[Any], None] = lambda stream: None) -> None:
     builtins.open = io.open = functools.update_wrapper(_Open(on_open_to_write), io.open, updated=())
-    # The importer looks this function up in `posix` at each call, whereas `os.listdir` is bound already.
-    posix.listdir = _marked_listing  # type: ignore[assignment]
+    # Only the importer gets another `listdir`, since `pickle` looks for that of `os` in `posix`.
+    vars(sys.modules[FileFinder.__module__])["_os"] = _OsWith(_marked_listing)
     _change_importer(FileFinder, PathFinder)
     for name in _CHANGES.keys() & sys.modules.keys():
         _CHANGES[name](sys.modules[name])

@@ -97,6 +97,8 @@ def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
     data, private = [], ClusterFiles(home)
     unread = built.looked_at.difference(built.read, chosen.files)
     partly_read = built.listed & {folder for path in unread for folder in path.parents}
+    used = {folder for path in built.read.union(chosen.files) for folder in (path, *path.parents)}
+    has_unused_folders = {one for one in built.listed if set(filter(Path.is_dir, one.glob("[!._]*"))) - used}
     for path in sorted(built.read.difference(chosen.files)):
         if (real := path.resolve()) in inputs or "__pycache__" in path.parts or not path.is_file():
             continue
@@ -104,7 +106,8 @@ def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
         is_secret = path in private or not CREDENTIALS.isdisjoint(real.parts)
         is_secret |= is_personal(path) or holds_secret(path, [".env"])  # whatever its name, it may have settings
         why = "may be secret" if is_secret else "is large" if size > room else "is one of several that it lists"
-        if size <= room and not is_secret and partly_read.isdisjoint(path.parents):
+        is_one_of_several = partly_read.intersection(path.parents) or has_unused_folders.intersection(path.parents[1:])
+        if size <= room and not (is_secret or is_one_of_several):
             data.append(path)
             room -= size
         elif not any(IgnoreFile(home).ignores(one.parts, one != name) for one in (name, *name.parents[:-1])):

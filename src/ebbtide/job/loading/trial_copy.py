@@ -68,7 +68,7 @@ class TrialCopy:
     def found_by_name(self) -> set[Path]:
         """The files that the job has sought and left as they were. Compiled code may have read them unseen."""
         unshipped = self._sought & self.looked_at
-        sought = {str(self.place_of(one)): one for one in unshipped if self.listed.isdisjoint(one.parents)}
+        sought = {str(self.place_of(one)): one for one in unshipped if one.parent not in self.listed}
         return {one for place, one in sought.items() if os.path.isfile(place) and not self.was_written(place)}
 
     @contextmanager
