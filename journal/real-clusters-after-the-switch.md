@@ -177,3 +177,4 @@ and clients read unfinished programs. No answer that was checked was wrong. A ru
 | 9306 | `--large --embedded` | | 0 | 0 | | did not start, since those options do not go together |
 | 9307 | `--sharing` | 14b850f | 318 | 17 | 26 GiB | **ended** for want of disk, near its last fault. It **had missed** 2 checks of coverage: `freeze_floating`, and a fault on a Python job's floating ranks. Nine jobs shared cores. |
 | 9308 | | 38789f6 | 323 | 29 | 21 GiB | clean, on 116,720 facts |
+| 9309 | `--sharing` | dc50cfe | 322 | 25 | 20 GiB | **failed** 2 checks of coverage: `kill_agent`, and no holder lost its core. The audit held on 119,195 facts. Ten jobs shared cores. |
