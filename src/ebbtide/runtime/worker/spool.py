@@ -4,6 +4,7 @@ What a checkpoint then carries is a reference to the stored bytes. A record keep
 so a checkpoint or a move may take it at any moment, and never has to wait for the spool.
 """
 
+import threading
 from collections.abc import Callable
 
 from ebbtide.job.output import Emitted
@@ -12,7 +13,7 @@ from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.store_io import BackgroundStore
 from ebbtide.runtime.transcript import Transcript, weight
 from ebbtide.store.checkpoint import CheckpointStore, output_key
-from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, Span, as_reference, put_chunked
+from ebbtide.store.chunks import CHUNK_BYTES, INLINE_VALUE_BYTES, TRANSFERS_AT_ONCE, Span, as_reference, put_chunked
 from ebbtide.store.printed import spool
 
 MOST_STORING_BYTES = 128 << 20  # while more than this is on its way to the store, the worker's ranks wait
@@ -24,6 +25,7 @@ class Spool:
         self._order, self._store_io, self._throttle = order, store_io, throttle
         self._waiting: list[Emitted] = []  # until they fill a chunk
         self._storing_bytes = 0
+        self._turns = threading.Semaphore(TRANSFERS_AT_ONCE)  # one chunk's parity takes as much memory again
 
     def add(self, record: Emitted) -> None:
         if len(record.value) < INLINE_VALUE_BYTES:
@@ -36,7 +38,8 @@ class Spool:
         key = output_key(self._order.job, record.iteration + 1, self._order.term)
 
         def store(_: CheckpointStore) -> None:
-            io.answer(self._on_stored, records, put_chunked(io.retrying_store(), key, parts))
+            with self._turns:
+                io.answer(self._on_stored, records, put_chunked(io.retrying_store(), key, parts))
 
         io.start(store)
         self._count(size)
