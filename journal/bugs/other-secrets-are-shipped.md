@@ -1,6 +1,6 @@
 # `run` ships a `.env` or a private key that lies in the directory
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/programs.md#what-is-shipped) admits. It has been reproduced.
 
@@ -21,5 +21,7 @@ Leading every rank to the machine's own file was rejected: a queued job would re
 
 **Cost.** Choosing among 3,000 small files takes 0.51-0.54 s of processor time, against 0.31-0.33 s (three runs each, in turn).
 A program that opens such a file, even with `grep -r` or to replace it, now needs `--include` or a line in `.ebbtideignore`. No rule can know every secret by its looks, so a password in an ordinary file still goes.
+
+**What the fix broke.** An independent tester (a model) found that a withheld file's size reads as 1, and that changing its mode or time, or replacing it, fails the job. See `tests/known_issues/test_withheld_files.py`.
 
 **Tests.** `tests/programs/test_shipping.py`, `tests/programs/test_run.py` and `tests/job/test_first_build.py`.
