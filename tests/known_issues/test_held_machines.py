@@ -15,7 +15,8 @@ from tests.scheduler.test_fit import FILLER, Preempting
 @pytest.mark.parametrize("share", [0.0005, 1.0])
 def test_a_program_that_only_naps_or_spins_for_ten_minutes_is_not_taken_to_make_progress(share):
     readings = (Activity(5, 5, second * share, [], 40) for second in range(600))
-    worker = SimpleNamespace(_readings=SimpleNamespace(activity=readings.__next__), _activity=None)
+    worker = SimpleNamespace(_readings=SimpleNamespace(activity=readings.__next__), _activity=())
+    worker._disturbed_until, worker._clock = None, lambda: 0.0
     for _ in range(600):
         worker._has_progressed = False
         Worker._read_activity(worker)
