@@ -1,5 +1,7 @@
 """Hosts that lack something which jobs need, and take work all the same."""
 
+from unittest import mock
+
 import pytest
 from msgspec import structs
 
@@ -28,8 +30,8 @@ def test_a_job_gets_off_a_bad_node_that_slurm_hands_out_again_and_again():
         """Like Slurm, it is told nothing of failures, and takes the first node that is free."""
 
         def launch(self, now, token, wanted):
-            self.core.machines.hosts._passed_over.clear()
-            return super().launch(now, token, wanted)
+            with mock.patch.object(type(self.core.machines.hosts), "last", []):
+                return super().launch(now, token, wanted)
 
     rack = FirstFit("refuses", "a", a=1, b=1)
     rack.core.machines.set_limits(1, None)
