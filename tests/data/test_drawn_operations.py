@@ -45,7 +45,7 @@ def differences(client, mode, folder, seed):
     write_job(folder / "shipped", mode, seed)
     for copy in ("job", "plain"):
         shutil.copytree(folder / "shipped", folder / copy)
-    (folder / "job" / "not-shipped").touch()
+    (folder / "job" / "not-shipped").mkdir()  # a file that the build seeks is shipped
     events = random.Random(seed).sample([4, 1, 3, 2, 4, 1, SUSPEND, KILL], 6)
     with contextlib.chdir(folder / "job"):
         job = client.submit("drawn.py:Drawn", {"until": str(folder / "until")}, workers=2, policy="fixed").id

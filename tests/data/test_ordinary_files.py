@@ -24,7 +24,7 @@ def write_job(folder, mode, chosen):
 
 
 def differences(client, mode, folder, chosen, events):
-    (write_job(folder / "job", mode, chosen) / "not-shipped").touch()
+    (write_job(folder / "job", mode, chosen) / "not-shipped").mkdir()  # a file that the build seeks is shipped
     with contextlib.chdir(folder / "job" / "code"):
         job = client.submit("drawn.py:Ordinary", {"until": str(folder / "until")}, workers=2, policy="fixed").id
         status = complete(client, job, folder / "until", events, mode)
