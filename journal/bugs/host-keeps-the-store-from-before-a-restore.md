@@ -1,6 +1,6 @@
 # After a restore, a host saves into the folder that was moved away
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). The operator moved `stores.checkpoints` aside and copied a backup into its place, while a host had the old folder bind-mounted.
 A job was shown as saved and completed, but its result lay in the old folder.
@@ -14,10 +14,13 @@ At first the leader looked for older objects too. A tester (a model) showed that
 
 A nonce that each leader writes, and that machines must see, was rejected: it misses an attempt that runs on through the restore.
 
-**Cost.** In such a folder each save takes a listing, and is recorded one report later, which is about a second. A folder that is exchanged under a running leader is noticed only within 5 s;
+**Cost.** In such a folder each save is recorded one report later, which is about a second. A folder that is exchanged under a running leader is noticed only within 5 s;
 the manual's restore stops the cluster first.
 
-**Still open.** The leader does not look for the output to which a checkpoint links, its own or that of earlier ones. A tester (a model) had such a job complete with output that could not be read,
-when only its coordinator was on a sound host. The leader would have to follow those links back to the recorded checkpoint, which has not been tried. `tests/known_issues/test_stale_mounts.py` shows it.
+**Linked output.** A tester (a model) then had a job complete with output that could not be read, when only its coordinator was on a sound host. The leader now follows all that a checkpoint leads to:
+emitted and printed output back to the recorded checkpoint, the large values and spooled lines in those, and libraries (`store/arrival.py`). It excuses only what the recorded checkpoint needs too, whichever attempt wrote it.
+An attempt that breaks for this cause also gives up its fast copy, which may link to the same output. The leader reads each new piece of output, and one byte of each new object, in place of the listing.
+
+**A stop.** A stopping job that offered a new checkpoint in every report had none recorded, so a cancellation kept nothing. The test had switched those saves off. Each one that is found is now recorded, and the stop waits for the last.
 
 **Test.** `tests/control/test_copied_store.py`. On two joined hosts, one with the old folder bind-mounted, a job rolled back once and completed on the other with its result.

@@ -4,16 +4,24 @@ import os
 import shutil
 
 import pytest
+from msgspec import msgpack
 
 from ebbtide.control import store_io
-from ebbtide.control.core.job_events import offers
+from ebbtide.control.core.job_events import offers, reports
 from ebbtide.control.core.store_requests import FindOffer
-from ebbtide.store.checkpoint import CheckpointStore, Draft
-from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.job.output import Emitted
+from ebbtide.job.printed import Printout
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.control import CopyRef
+from ebbtide.store import printed
+from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft, output_key
+from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
+from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
 from tests.control.served import serving
 from tests.control.world import World
 from tests.sim.tasks import MemoryBlobs
+from tests.store.test_images import library, noise, rank_of
 
 
 def test_no_checkpoint_counts_as_saved_unless_the_leaders_store_has_it(world):
@@ -24,22 +32,37 @@ def test_no_checkpoint_counts_as_saved_unless_the_leaders_store_has_it(world):
     assert not world.status(job).saved and "mount that folder again" in world.core.jobs[job].record.last_failure
 
 
-@pytest.mark.parametrize("end", ["completed", "failed", "suspended"])
-def test_a_job_that_stops_keeps_a_checkpoint_which_the_leader_sees_late(end, monkeypatch):
+def test_a_job_does_not_go_on_from_a_fast_copy_whose_hosts_save_elsewhere(world):
+    world.core.store_arrived(world.now, has_twin=True)
+    coordinator = world.coordinator(job := world.start())
+    world.until(lambda: coordinator.offer)
+    held = world.core.jobs[job]
+    ref = CheckpointRef(1000, 1, f"jobs/{held.full_id}/copy", "sum", False)
+    reports.record_copy(held, CopyRef(ref, tuple(held.tasks.machines())))
+    assert held.work.copy
+    world.until(lambda: world.status(job).term > 1, offers.PATIENCE_S + 15)
+    assert held.record.restore_copy is None
+
+
+@pytest.mark.parametrize("saves_on", [False, True])
+@pytest.mark.parametrize("end", ["completed", "failed", "suspended", "cancelled"])
+def test_a_job_that_stops_keeps_a_checkpoint_which_the_leader_sees_late(end, saves_on, monkeypatch):
     world = World()
     world.core.store_arrived(world.now, has_twin=True)
     coordinator = world.coordinator(job := world.start())
     coordinator.ends_at = 5 if end == "completed" else None
     world.until(lambda: coordinator.offer)
-    coordinator.saves = False
+    coordinator.saves = saves_on
     coordinator.failed = "a bug" if end == "failed" else None
-    if end == "suspended":
-        world.commands.suspend(world.now, world.key(), job)
+    if stop := {"suspended": world.commands.suspend, "cancelled": world.commands.cancel}.get(end):
+        stop(world.now, world.key(), job)
     world.run(2)
     assert not world.status(job).saved
-    monkeypatch.setattr(store_io, "is_all_there", lambda *_, **__: True)
+    monkeypatch.setattr(store_io, "has_arrived", lambda *_: True)
+    world.until(lambda: world.status(job).saved, 5)
+    coordinator.saves = False  # a real coordinator comes to a stand at a stop
     world.until(lambda: world.status(job).state == end)
-    assert world.status(job).saved >= 5
+    assert world.status(job).saved >= (5 if end == "failed" else coordinator.offer.iteration)
 
 
 async def test_a_leader_notices_that_its_folder_has_been_replaced_by_a_copy(tmp_path):
@@ -63,3 +86,53 @@ def test_only_what_a_save_has_added_must_be_there_since_parity_covers_the_rest(l
     second, _ = store.commit(Draft(5, 1, [piece("state")], [], base, b"", False))
     blobs.delete([max(key for key in blobs.keys(f"jobs/j/{lost}/") if key.endswith(".0"))])
     assert store_io.perform(blobs, FindOffer("j", second, first)) == (second if lost == "constant" else None)
+
+
+def emitted(store, iteration, value=b"row"):
+    return store.store(iteration, 1, [Piece("output", 0, memoryview(msgpack.encode([Emitted(iteration, 0, value)])))])
+
+
+def said(store, iteration, spooled_in=None):
+    lines = [Printout(0, 1, iteration, b"line", 0.0, 1, 0)]
+    lines = printed.spool(spooled_in, output_key("j", iteration, 1), lines) if spooled_in else lines
+    return store.store(iteration, 1, printed.as_pieces(lines))
+
+
+def large_value(blobs):
+    return as_reference(put_chunked(blobs, output_key("j", 2, 1), [b"a large value"]))
+
+
+ADDED = {  # by a worker whose store is `there`, or by one on a sound host to which it has passed a reference
+    "rows": lambda here, there: emitted(there, 2),
+    "a large value": lambda here, there: emitted(here, 2, large_value(there.blobs)),
+    "lines": lambda here, there: said(there, 2),
+    "spooled lines": lambda here, there: said(here, 2, there.blobs),
+}
+
+
+@pytest.mark.parametrize("later", [0, 1, 2 * SHELF_EXTENTS])
+@pytest.mark.parametrize("is_stale", [True, False])
+@pytest.mark.parametrize("added", ADDED)
+def test_no_checkpoint_is_recorded_that_links_to_output_in_another_folder(added, is_stale, later):
+    """The output is its own, or that of an earlier attempt which was never recorded. Older losses do not count."""
+    here, state = CheckpointStore(blobs := MemoryBlobs(), "j"), [Piece("state", 0, memoryview(b"state"))]
+    recorded, base = here.commit(Draft(1, 1, state, emitted(here, 1) + said(here, 1), None, b"", False))
+    blobs.delete(blobs.keys("jobs/j/output/"))
+    extents = ADDED[added](here, CheckpointStore(MemoryBlobs(), "j") if is_stale else here)
+    ref, base = here.commit(Draft(2, 1, state, extents, base, b"", False))
+    for at in range(3, 3 + later):
+        ref, base = here.commit(Draft(at, 2, state, emitted(here, at) + said(here, at), base, b"", False))
+    assert store_io.perform(blobs, FindOffer("j", ref, recorded)) == (None if is_stale else ref)
+
+
+def test_libraries_must_be_there_for_the_first_checkpoint_that_needs_them(tmp_path):
+    store, writer = CheckpointStore(blobs := MemoryBlobs(), "j"), ImageWriter(1)
+    ranks, refs, base = {0: rank_of(noise(1, 2), [library(tmp_path / "libc.so", b"code")], [b"state"])}, [], None
+    for at in 1, 2:
+        extents = writer.store(store, at, ranks, base.extents if base else [], makes_base=True)
+        ref, base = store.commit(Draft(at, 1, [], extents, base, b"", False))
+        refs.append(ref)
+    assert store_io.perform(blobs, FindOffer("j", refs[1], None)) == refs[1]
+    blobs.delete([key for key in blobs.keys("mapped/") if key.endswith(".0")])
+    assert store_io.perform(blobs, FindOffer("j", refs[1], None)) is None
+    assert store_io.perform(blobs, FindOffer("j", refs[1], refs[0])) == refs[1]

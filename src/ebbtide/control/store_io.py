@@ -10,8 +10,8 @@ from ebbtide.control.archive.catalogue import Catalogue, is_archived_job
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
-from ebbtide.job.spec import CheckpointRef
 from ebbtide.store import mapped_files, markers
+from ebbtide.store.arrival import has_arrived
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle
 from ebbtide.store.checkpoint import CheckpointStore
@@ -41,7 +41,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             except BlobsError as error:
                 return requests.Failed(str(error), is_down=True)
             found = markers.adopt(blobs, job, term, after)
-            return None if found and must_be_whole and not _has_arrived(blobs, found, after) else found
+            return None if found and must_be_whole and not has_arrived(blobs, found, after) else found
         case Discard(job, upload, key):
             delete_bundle(blobs, key)
             CheckpointStore(blobs, job, origin_folder(upload)).erase()
@@ -51,7 +51,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.FindCheckpoint(_, ref):
             return ref if is_all_there(blobs, ref) else None
         case requests.FindOffer(_, ref, after):
-            return ref if _has_arrived(blobs, ref, after) else None
+            return ref if has_arrived(blobs, ref, after) else None
         case requests.FindCode(_, key, checksum):
             try:
                 check_bundle(blobs, key, checksum)
@@ -93,7 +93,3 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case _:
             raise TypeError(f"no such request: {request!r}")
     return None
-
-
-def _has_arrived(blobs: Blobs, ref: CheckpointRef, after: CheckpointRef | None) -> bool:
-    return is_all_there(blobs, ref, written_since=min(after.iteration + 1, ref.iteration) if after else 0)

@@ -14,6 +14,7 @@ The checkpoint store holds large objects, which are never overwritten:
     redundancy, chunks  checksums and repair: by a second copy, or by parity; `scrub` writes lost copies again
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded
     manifest            their format, which `checkpoint_reader` reads and verifies
+    arrival             whether all that a checkpoint adds is in this store, and not in a folder that it replaced
     images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
     shared_chunks       the base image, which a machine's workers fetch once for all
     mapped_files        the libraries that images need, which jobs share

@@ -4,7 +4,6 @@ Every read is verified. An extent holds its piece's checksum, and the controller
 object of up to one chunk is stored twice, and a larger one in chunks with parity, so one damaged object loses nothing.
 """
 
-import re
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
@@ -133,11 +132,8 @@ class CheckpointReader:
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
 
 
-def is_all_there(blobs: Blobs, ref: CheckpointRef, written_since: int | None = None) -> bool:
-    """Whether the checkpoint's pieces and files are intact. They are read only once all have their full lengths.
-
-    With `written_since`, an iteration, only the objects that its attempt wrote from then on count, and none is read.
-    """
+def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
+    """Whether the checkpoint's pieces and files are intact. They are read only once all have their full lengths."""
     with suppress(DamagedError):
         manifest = (reader := CheckpointReader(blobs)).manifest(ref)
         spans = [extent.span for extent in manifest.extents if extent.span]
@@ -146,10 +142,6 @@ def is_all_there(blobs: Blobs, ref: CheckpointRef, written_since: int | None = N
         images = reader.read([extent for extent in manifest.extents if extent.kind == "image"])
         spans += {span for image in images for span in decode_index(image.data).spans}
         plain = [extent for extent in manifest.extents if not extent.span]
-        if written_since is not None:
-            names = (re.search(rf"/(\d{{12}})-{ref.term}-", one.key) for one in chain[Extent | Span](plain, spans))
-            new = {name.string for name in names if name and int(name[1]) >= written_since}
-            return _have_full_lengths(blobs, [e for e in plain if e.key in new], [s for s in spans if s.key in new])
         if _have_full_lengths(blobs, plain, spans):
             deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
             return True

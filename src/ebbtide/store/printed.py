@@ -88,7 +88,7 @@ def read_printed(
     def load_all(extents: list[Extent] | DamagedError) -> list[list[Printout] | DamagedError]:
         return [extents] if isinstance(extents, DamagedError) else [load(extent) for extent in extents]
 
-    for pieces in in_background(partial(load_all, extents) for extents in _by_checkpoint(reader, shelves, but)):
+    for pieces in in_background(partial(load_all, extents) for extents in by_checkpoint(reader, shelves, but)):
         yield from (piece for piece in pieces if isinstance(piece, DamagedError))
         printouts = in_order(one for piece in pieces if isinstance(piece, list) for one in piece)
         yield from _with_spooled(reader.chunks, printouts)
@@ -109,7 +109,7 @@ def _with_spooled(reader: ChunkReader, printouts: list[Printout]) -> Iterator[Pr
             yield error
 
 
-def _by_checkpoint(
+def by_checkpoint(
     reader: CheckpointReader, shelves: Sequence[Shelf], but: Container[Shelf]
 ) -> Iterator[list[Extent] | DamagedError]:
     for shelf in shelves:
@@ -123,4 +123,4 @@ def _by_checkpoint(
         except DamagedError as error:
             yield error
         else:
-            yield from _by_checkpoint(reader, below, but)
+            yield from by_checkpoint(reader, below, but)

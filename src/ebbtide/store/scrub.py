@@ -119,14 +119,7 @@ class Scrub:
         for extent in extents:
             self._rest()
             with self._noting_loss():
-                if extent.kind == "image":
-                    self.streams(decode_index(self._reader.piece(extent)).spans)
-                elif extent.kind == "output":
-                    self.streams(referenced(record.value) for record in self._reader.records(extent))
-                elif extent.kind == "printed":
-                    self.streams(spooled_spans(memoryview(self._reader.piece(extent))))
-                elif extent.kind == "result" and extent.length <= READ_BYTES:
-                    self.streams([referenced(self._reader.piece(extent))])
+                self.streams(spans_in(self._reader, extent))
                 self._add(extent)
 
     def _add(self, extent: Extent) -> None:
@@ -222,6 +215,18 @@ class Scrub:
                 self._put(f"{key}.{damaged[0]}", rebuilt)
                 return
         self.losses.append(f"{key}.{damaged[0]} is missing or damaged, and its parity cannot rebuild it")
+
+
+def spans_in(reader: CheckpointReader, extent: Extent) -> Iterable[Span]:
+    """The streams to which a piece refers."""
+    if extent.kind == "image":
+        return decode_index(reader.piece(extent)).spans
+    if extent.kind == "output":
+        return filter(None, (referenced(record.value) for record in reader.records(extent)))
+    if extent.kind == "printed":
+        return filter(None, spooled_spans(memoryview(reader.piece(extent))))
+    is_small_result = extent.kind == "result" and extent.length <= READ_BYTES
+    return filter(None, [referenced(reader.piece(extent))] if is_small_result else [])
 
 
 def _holds(extents: Iterable[Extent], data: memoryview) -> bool:

@@ -26,6 +26,7 @@ class Attempt(Struct):
     is_offer_sought: bool = False  # see `job_events.offers`
     found_offer: CheckpointRef | None = None
     offer_missing_since: float | None = None
+    saves_elsewhere: bool = False
 
     @property
     def is_store_full(self) -> bool:

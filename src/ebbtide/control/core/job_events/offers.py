@@ -21,8 +21,8 @@ def is_unconfirmed(job: Job, now: float, offer: CheckpointRef) -> bool:
     if not job.attempt.is_offer_sought:
         job.attempt.is_offer_sought = True
         job.outbox.request(FindOffer(job.full_id, offer, job.work.resume_point))
-    if found and job.record.state != "suspending":  # or a job that saves as often as it reports would save nothing
-        reports.record_checkpoint(job, now, found)
+    if found:  # or a job that saves as often as it reports would save nothing
+        reports.record_checkpoint(job, now, found, runs_on=True)
     return True
 
 
@@ -36,4 +36,5 @@ def sought(job: Job, now: float, request: FindOffer, outcome: Outcome) -> None:
         attempt.found_offer = ref
     elif now - (attempt.offer_missing_since or now) > PATIENCE_S:
         recovery.pass_over(job, job.tasks.by_number)
+        attempt.saves_elsewhere = True
         attempt.mark_broken(Broken(_ELSEWHERE))

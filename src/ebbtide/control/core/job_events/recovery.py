@@ -12,7 +12,7 @@ from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.protocol.control import Blame, Broken, Loss, TaskStatus
+from ebbtide.protocol.control import Blame, Broken, CopyRef, Loss, TaskStatus
 
 _ERROR_CHARS = 16_000  # so that the job's record fits one write
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
@@ -86,6 +86,8 @@ def roll_back(job: Job, now: float) -> None:
     assert broken is not None
     if not job.search.may_end_attempt(now, record.term, job.work.resume_point):
         return
+    if job.attempt.saves_elsewhere and record.copy:  # which may link to output that is not in the store
+        _lose_copy(job, record.copy)
     if record.failing:
         fail(job, now, record.failing)
         return
@@ -116,8 +118,7 @@ def roll_back(job: Job, now: float) -> None:
         fail(job, now, f"its copy of the state of job {job.submitted.from_job} is damaged: {cause}")
         return
     elif broken.lost_copy and record.copy and record.copy == record.restore_copy:
-        job.outbox.note("copy_lost", job=job.id, key=record.copy.ref.key)
-        job.work.lose_copy()
+        _lose_copy(job, record.copy)
         _try_again(job, now, f"its fast copy is lost: {cause}")  # this is still the same rollback
         return
     elif record.only_saves:
@@ -216,13 +217,17 @@ def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
         return
     tried = f"of iteration {record.iteration} could not be restored in {backoff.RESTORE_TRIES} attempts"
     if record.restore_copy:
-        job.outbox.note("copy_lost", job=job.id, key=record.restore_copy.ref.key)
-        job.work.lose_copy()
+        _lose_copy(job, record.restore_copy)
         record.failed_restores = 0
         job.log.event(now, "rollback", f"its fast copy {tried}, so it goes back to its saved work")
     elif other := job.work.turn_to_other(broken):
         job.outbox.note("turned_to", job=job.id, **structs.asdict(other))
         job.log.event(now, "rollback", f"its checkpoint {tried}, so it tries that of iteration {other.iteration}")
+
+
+def _lose_copy(job: Job, copy: CopyRef) -> None:
+    job.outbox.note("copy_lost", job=job.id, key=copy.ref.key)
+    job.work.lose_copy()
 
 
 def _share_files(job: Job, now: float, broken: Broken) -> None:
