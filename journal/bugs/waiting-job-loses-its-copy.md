@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** Such a job gets an attempt that only saves (`Keepers.saver_for`). Its one worker starts no rank: it reads the ranks from their keepers, one at a time, and stores them.
 So it needs no free slot, and may run on a machine that drains or is full. The job goes on asking for machines meanwhile. The same happens when a waiting job is cancelled, reaches a limit,
-is shut down or is given up. A copy gets three such attempts, of three minutes each.
+is shut down or is given up. A copy gets three such attempts, of [an hour each](slow-save-of-a-copy-is-given-up.md).
 
 Restoring the ranks on fewer workers than the job's least was rejected, since they may not fit in memory.
 

@@ -141,7 +141,9 @@ class LocalSlurm:
         (self.folder / "bin").mkdir(exist_ok=True)
         draft = self.folder / "bin" / "draft"
         real = shutil.which(program, path=PATH)
-        draft.write_text(f"#!/bin/sh\necho {program} >> {self.folder}/calls\nREAL={real}\n{script}\n")
+        # A machine begins as a login shell, and the profile of whoever runs the tests may wait for a lock of its own.
+        lines = "#!/bin/sh", f"echo {program} >> {self.folder}/calls", f"export HOME={self.home}", f"REAL={real}"
+        draft.write_text("\n".join([*lines, script, ""]))
         draft.chmod(0o755)
         draft.rename(draft.with_name(program))
 

@@ -64,6 +64,18 @@ def test_it_fails_by_name_with_no_machine_and_keeps_both_checkpoints(world, monk
     world.until(lambda: world.status(job).saved == 35)
 
 
+def test_with_no_outside_files_each_resume_tries_both_checkpoints_and_keeps_them(world, monkeypatch):
+    job = suspended_with(world, monkeypatch, unfit := {30, 31})
+    for _ in range(2):
+        assert fail_restores(world, job, unfit) == [31, 31, 31, 30, 30, 30]
+        assert "table.bin" in world.status(job).error and not world.tasks(job)
+        assert [ref.iteration for ref in world.core.jobs[job].work.restorable] == [31, 30]
+        world.commands.resume(world.now, world.key(), job)
+    unfit.remove(30)
+    assert fail_restores(world, job, unfit) == [31, 31, 31, 30]
+    world.until(lambda: world.status(job).saved == 35)
+
+
 @pytest.mark.parametrize("more", [{}, {"has_outside_files": True}])
 def test_a_cause_that_fails_every_checkpoint_costs_no_saved_work_once_it_is_mended(more, world, monkeypatch):
     job = suspended_with(world, monkeypatch, unfit := {30, 31}, **more)

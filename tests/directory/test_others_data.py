@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.errors import CannotKeepFiles, Fenced
+from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
 from ebbtide.store.removed_files import release_removed, removed_since, removed_to_fetch
@@ -261,6 +261,36 @@ def test_a_host_that_wakes_changes_nothing_though_nobody_could_fence_its_journal
     with pytest.raises(Fenced):
         zombie.change(descriptor, 5, 9, lambda: os.write(descriptor, b"late"))
     assert (home / "result").read_bytes() == b"final"
+
+
+@pytest.mark.parametrize("late", ["nothing", "a further row", "a first row"])
+def test_an_attempt_that_began_in_a_full_store_yields_if_an_older_one_has_written_since(
+    late, tmp_path, home, monkeypatch
+):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    job = Job(tmp_path, "private", has_shared=False)
+    zombie, log = job.ranks[0], home / "log"
+    if late != "a first row":
+        zombie.append(log, b"saved")
+    job.save()
+    (journal := tmp_path / "code.elsewhere").rename(far := tmp_path / "on the other host")
+    with monkeypatch.context() as patch:
+        patch.setattr(job.store.blobs, "put", refuse)
+        job.restart(zombies=True)
+    if late == "nothing":
+        job.ranks[0].append(log, b" once")
+        assert log.read_bytes() == b"saved once"
+        return
+    journal.rename(near := tmp_path / "on this host"), far.rename(journal)
+    zombie.append(log, b" once")
+    remove_tree(journal), near.rename(journal)
+    for go_on in job.save, lambda: job.ranks[0].append(log, b" once"):
+        with pytest.raises(DirectoryError, match="log"):
+            go_on()
+    job.restart(zombies=True)
+    assert job.workers[0].stale_files() == [str(log)]
 
 
 def test_a_file_that_a_paused_rank_may_yet_write_cannot_be_written_anew(tmp_path, home):

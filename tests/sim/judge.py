@@ -9,7 +9,6 @@ from itertools import combinations
 from ebbtide.control.core import outbox, records
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
-from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from ebbtide.scheduler import ledger_records as pool
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.copies import CopyJudge
@@ -419,12 +418,11 @@ class Judge:
         demand(excused or suspended or resumed, "attempt %d of %s ends, and no fault excuses it", old.term, name)
 
     def _has_saved_or_yielded(self, name, job, old, new):
-        """An attempt that only saves may also end if its time is up, or if faults have taken a part of the copy."""
+        """An attempt that only saves may also end if faults have taken a part of the copy."""
         if not (old.only_saves and (copy := old.restore_copy)):
             return False
         has_saved = new.checkpoints and new.checkpoints[-1].iteration >= copy.ref.iteration
-        age_s = self.kernel.now - min(task.since for task in job.tasks.values() if task.term == old.term)
-        return has_saved or new.term in job.granted or age_s >= RESCUE_S or self.copies._may_be_lost(name, copy)
+        return has_saved or new.term in job.granted or self.copies._may_be_lost(name, copy)
 
     def _check_saved(self, name, job, ref):
         job.needs[ref.key] = [ref.key]

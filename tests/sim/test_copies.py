@@ -582,3 +582,20 @@ def test_a_job_does_not_wait_for_a_slow_save_of_its_copy_once_its_machines_have_
     assert story.await_recovery() == copy.ref.iteration
     story.upload_s = 1
     world.finish()
+
+
+@pytest.mark.parametrize("why", ["a drain", "a failure"])
+def test_an_attempt_that_only_saves_a_copy_lasts_as_long_as_its_upload(why, tell, monkeypatch):
+    story = tell()
+    world = story.world
+    if why == "a drain":
+        copy, holder = wait_on_one_holder(story)
+        story.upload_s = 3 * RESCUE_S
+        world.client.ask("drain", holder)
+    else:
+        copy, story.upload_s = story.await_copies(3), 3 * RESCUE_S
+        world.judge.jobs[story.job].asked.add("bug")
+        monkeypatch.setattr(backoff, "reason_to_give_up", lambda *_: "a bug")
+        for task in world.tasks():
+            world.faults.crash_task(task)
+    world.until(lambda: story.record.saved == copy.ref.iteration, within_s=story.upload_s + 30)

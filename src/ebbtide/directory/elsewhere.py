@@ -152,7 +152,8 @@ class Elsewhere:
         """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on."""
         renewed = {state.path for state in saved if state.size == _RENEWED}
         states = [state for state in saved if not state.access and (state.size >= 0 or state.path not in renewed)]
-        known, noticed = {state.path: digest(state) for state in states}, self._notices.since(self._began_from)
+        known = {state.path: digest(state) for state in states}
+        noticed = self._notices.since(self._began_from, self._is_shared)
         # The notice of a map has the file's checksum too.
         states += [state for state in noticed if known.get(state.path) in (None, state.checksums and digest(state))]
         places = {(state.inode, state.size): state for state in states}  # a file may be renamed before it is removed

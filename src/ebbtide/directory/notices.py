@@ -21,7 +21,8 @@ from functools import partial
 
 from msgspec import structs
 
-from ebbtide.directory.errors import Fenced
+from ebbtide.directory.errors import DirectoryError, Fenced
+from ebbtide.directory.evidence import state_of
 from ebbtide.directory.putting_back import access_of, contents_of, folder_for_spare, make_file
 from ebbtide.store.blobs import Blobs, BlobsError, StoreFullError
 from ebbtide.store.chunks import ChunkReader
@@ -43,18 +44,30 @@ class Notices:
         self.job, self.attempt, self.lease_s, self.reader = job, attempt, lease_s, ChunkReader(blobs)
         self._blobs, self._leased_until, self._begun_at = blobs, 0.0, 0.0
         self._removed: dict[str, tuple[int, bytes]] = {}  # by nonce: the interval and the path
+        self._unguarded: dict[bytes, Entry] | None = None  # older attempts' files, if nothing fenced those at first
 
     def begin(self) -> None:
         """While the store is full this may be put off, until the job saves or changes a file elsewhere."""
         if self.attempt > 1 and not self._begun_at:
             self._blobs.put(f"jobs/{self.job}/begun/{self.attempt}", [b"begun"])
+            if self._unguarded is not None:
+                time.sleep(self.lease_s)
+                changed = [state.path for state in self._older_files() if self._unguarded.get(state.path) != state]
+                # A worker of this attempt that has given notice has passed this check.
+                if changed and not noticed(self._blobs, self.job, (self.attempt, 0)):
+                    raise DirectoryError(f"an earlier attempt may have changed {os.fsdecode(changed[0])!r} meanwhile")
             self._begun_at = _now()
 
-    def since(self, point: Point) -> list[Entry]:
+    def _older_files(self) -> list[Entry]:
+        return [state_of(state.path) for state in noticed(self._blobs, self.job, (0, 0), self.attempt)]
+
+    def since(self, point: Point, has_other_fence: bool) -> list[Entry]:
         """The earliest state of each file of which older attempts have given notice from `point` on.
 
-        It returns only when none of them can begin another change.
+        It returns only when none of them can begin another change. If `begin` has been put off, that makes up for it.
         """
+        if self.attempt > 1 and not (self._begun_at or has_other_fence):
+            self._unguarded = {state.path: state for state in self._older_files()}
         if self.attempt == 1 or not has_notices(self._blobs, self.job):
             return []
         time.sleep(max(self._begun_at + self.lease_s - _now(), 0))

@@ -340,6 +340,7 @@ class Job:
     def begin_attempt(self, now: float) -> None:
         """A job that had no tasks has been granted some."""
         self.move(Event.GRANT)
+        self.record.stood_at = None
         self.expect_report(now + self.context.tuning.start_s)
         self.search.begin_attempt()
         self._run_s_before_attempt = self.tasks.record.run_s

@@ -87,6 +87,10 @@ class SavedWork:
         """The only attempt whose checkpoints may be recorded. No later one has had tasks."""
         return self._record.unsearched if self.owes_search else self._record.term
 
+    def may_have_passed(self, ref: CheckpointRef) -> bool:
+        """Whether its ranks may have run beyond this checkpoint. No count of iterations shows a step that was cut."""
+        return ref.key != self._record.stood_at and not (ref.final and self._record.state == "completed")
+
     def is_news(self, ref: CheckpointRef) -> bool:
         """The attempt number and the checkpoints are in one record, so an earlier attempt never winds the job back."""
         newest = self._record.failed_ending or self.resume_point

@@ -16,6 +16,7 @@ from ebbtide.runtime.coordinator.copies import near_their_copies
 from ebbtide.store.manifest import Manifest
 
 RESCUE_S = 180.0  # the longest that the report waits, while the job holds its machines
+LAST_RESORT_S = 3600.0  # the same for an attempt that is made for this alone, since nothing else will save the copy
 
 
 class Rescue:
@@ -33,7 +34,8 @@ class Rescue:
 
     def delays_report(self, now: float) -> bool:
         """Call it once the attempt has ended, and the cause is settled."""
-        self._ends_at = min(self._ends_at, now + RESCUE_S)
+        only_saves = self._attempt.directive and self._attempt.directive.only_saves
+        self._ends_at = min(self._ends_at, now + (LAST_RESORT_S if only_saves else RESCUE_S))
         helpers = set(self._attempt.reconfig.layout.members) - self._lost if self._stops_job else set()
         if now >= self._ends_at or not helpers or (copy := self._checkpointer.unsaved_copy) is None:
             self._ends_at = -math.inf

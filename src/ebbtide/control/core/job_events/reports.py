@@ -122,7 +122,7 @@ def record_resize(job: Job, now: float, change: Change) -> None:
 
 
 def record_checkpoint(
-    job: Job, now: float, ref: CheckpointRef, running_s: float | None = None, runs_on: bool = False
+    job: Job, now: float, ref: CheckpointRef, running_s: float | None = None, runs_on: bool | None = None
 ) -> None:
     """Takes a stored checkpoint, if it is of this attempt and newer than the last. A final one ends the job.
 

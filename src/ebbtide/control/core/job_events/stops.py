@@ -99,11 +99,12 @@ def excuse_outage(job: Job, now: float, alive_at: float) -> None:
         job.save()
 
 
-def saved(job: Job, now: float, iteration: int, runs_on: bool) -> None:
-    """A stopping job has recorded a checkpoint."""
+def saved(job: Job, now: float, iteration: int, runs_on: bool | None) -> None:
+    """A stopping job has recorded a checkpoint. Whether it `runs_on` is None if that was only found in the store."""
     record = job.record
     if iteration >= record.suspend_from and job.search.is_current(now):
         if not runs_on or _has_longer_steps_than_a_stop(job):
+            record.stood_at = record.checkpoints[-1].key if runs_on is False else None
             finish(job, now, "suspended")
         elif job.stopping.is_on_request:  # it has saved, so its time starts again
             record.suspending_at, job.attempt.saved_while_stopping = now, True

@@ -226,9 +226,7 @@ async def _copy_origin(
         damage = None
         for ref in candidates:
             stopped = _goes_straight_to_result(submission, source, ref)
-            state = source.record.state
-            is_behind = state == "failed" or (state != "completed" and source.record.iteration > ref.iteration)
-            ran_on = source.full_id if is_behind else None
+            ran_on = source.full_id if source.work.may_have_passed(ref) else None
             try:
                 blobs, variables = call.leader.resources.blobs, submission.spec.variables
                 return copy_states(blobs, ref, job, upload, stopped, variables, ran_on, not source.is_stopped), damage
