@@ -1,6 +1,7 @@
 """Whatever ends machines is itself watched, and takes no silence or gap in a listing for proof."""
 
 import asyncio
+import contextlib
 import json
 import os
 import signal
@@ -234,13 +235,16 @@ def test_a_machine_that_ec2_finds_frozen_after_a_minute_ends_within_two(ec2, tmp
     assert any(freezes.overdue(["m"] if at >= 60 else [], at) for at in range(0, 120, 3))
 
 
+def configure_in(region, ec2, directory):  # noqa: F811
+    cloud = {"kind": "ec2", "ec2": msgspec.structs.asdict(ec2.spec(region=region)), "host": "a.invalid"}
+    hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
+    table = {"directory": str(directory), "replicated": True, "controllers": hosts, "stores": hosts, "cloud": cloud}
+    return configure(from_table(table, ClusterConfig))
+
+
 def test_a_cluster_cannot_leave_a_region_that_has_its_machines(ec2, tmp_path):  # noqa: F811
     def configured(region):
-        spec = msgspec.structs.asdict(ec2.spec(region=region))
-        cloud = {"kind": "ec2", "ec2": spec, "host": "a.invalid"}
-        hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
-        table = {"directory": str(tmp_path), "replicated": True, "controllers": hosts, "stores": hosts, "cloud": cloud}
-        return configure(from_table(table, ClusterConfig))
+        return configure_in(region, ec2, tmp_path)
 
     async def launch():
         async with opened(ec2.spec(), cluster.name) as provider:
@@ -251,15 +255,23 @@ def test_a_cluster_cannot_leave_a_region_that_has_its_machines(ec2, tmp_path):  
     with pytest.raises(ConfigError, match=f"cloud.ec2.region.*{ids[0]}"):
         configured("eu-west-1")
     ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
-    with pytest.raises(ConfigError, match=r"cannot be asked.*change `region` in .*deployment\.json"):
+    with pytest.raises(ConfigError, match="cannot be asked"):
         configured("eu-west-1")
     assert cluster.provider.region == ec2.spec().region
     ec2.client.terminate_instances(InstanceIds=ids)
     assert configured("eu-west-1").provider.region == "eu-west-1"
-    ec2.errors["DescribeInstances"].append("UnauthorizedOperation")
-    record = tmp_path / "deployment.json"
-    record.write_text(record.read_text().replace("eu-west-1", "eu-west-2"))
-    assert configured("eu-west-2").provider.region == "eu-west-2"
+
+
+@pytest.mark.parametrize(
+    ("old", "may_list", "may_leave"),
+    [("us-esat-1", True, True), ("us-esat-1", False, False), ("eu-west-1", True, False), ("cn-north-1", True, False)],
+)
+def test_a_cluster_leaves_a_silent_region_only_if_there_is_no_such(ec2, tmp_path, old, may_list, may_leave):  # noqa: F811
+    configure_in(old, ec2, tmp_path)
+    ec2.errors["DescribeInstances"].append("InternalError")
+    ec2.errors["DescribeRegions"] += ["UnauthorizedOperation"] * (not may_list)
+    with contextlib.nullcontext() if may_leave else pytest.raises(ConfigError, match="cannot be asked"):
+        assert configure_in("us-east-1", ec2, tmp_path).provider.region == "us-east-1"
 
 
 def test_a_repeated_down_does_not_count_a_machine_that_had_already_ended(ec2):  # noqa: F811

@@ -300,3 +300,21 @@ def test_jobs_wait_for_a_store_whose_mark_was_copied_before_their_checkpoints(st
         for job in patient:
             eventually(lambda job=job: client.job(job).saved > jobs[job], 60)
             assert first_iterations(cluster, job) == {jobs[job]}
+
+
+@pytest.mark.parametrize(
+    ("spoil", "cause"),
+    [
+        (lambda data: data[:6000], "sqlite is damaged beyond repair"),
+        (lambda data: data.replace(b"ebbtide-", b"ebbtidx-"), "every copy of owner is damaged"),
+    ],
+)
+def test_up_does_not_wait_for_records_that_no_controller_can_use(cluster, spoil, cause):
+    cluster.down()
+    (database,) = (cluster.directory / "records").glob("*.sqlite")
+    database.write_bytes(spoil(sound := database.read_bytes()))
+    with pytest.raises(ClusterError, match=f"no controller can lead.*{cause}"):
+        up(cluster.config)
+    (database,) = (cluster.directory / "records").glob("*.sqlite")
+    database.write_bytes(sound)
+    up(cluster.config)

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import os
 import socket
 import subprocess
 import sys
@@ -10,6 +11,7 @@ from pathlib import Path
 import pytest
 from msgspec import structs
 
+from ebbtide.cli.join import join as join_command
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.cluster import CloudConfig, ClusterConfig, ConfigError, configure, up
 from ebbtide.lab.audit import audit
@@ -140,3 +142,16 @@ def test_joining_says_what_the_host_cannot_do(directory, denied, warning):
     command = [sys.executable, "-c", script, "join", directory / "join.json", "--check"]
     done = subprocess.run(command, cwd=Path(__file__).parents[2], capture_output=True, text=True)
     assert done.returncode == 1 and warning in done.stderr and "the cluster does not answer" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("noexec", "kind", "chosen"),
+    [(0, "ext4", "/var/tmp"), (1, "ext4", "/tmp"), (1, "tmpfs", "/var/tmp"), (2, "ext4", "/var/tmp")],
+)
+def test_the_default_scratch_folder_is_a_disk_on_which_programs_run(monkeypatch, tmp_path, noexec, kind, chosen):
+    device = Path("/tmp").stat().st_dev
+    (table := tmp_path / "mountinfo").write_text(f"1 1 {os.major(device)}:{os.minor(device)} / /tmp rw - {kind} a rw")
+    monkeypatch.setattr("ebbtide.base.mounts.MOUNTS", table)
+    monkeypatch.setattr("ebbtide.base.mounts.forbids_programs", [Path("/var/tmp"), Path("/tmp")][:noexec].__contains__)
+    (file := tmp_path / "join.json").touch()
+    assert join_command.make_context("join", [str(file)]).params["scratch"] == Path(chosen)

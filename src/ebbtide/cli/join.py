@@ -16,7 +16,7 @@ import uvloop
 
 from ebbtide.base.cluster_files import JOIN_FILE
 from ebbtide.base.linux import raise_file_limit
-from ebbtide.base.mounts import forbids_programs
+from ebbtide.base.mounts import forbids_programs, usual_scratch
 from ebbtide.base.service import ServiceError, log_loop_error
 from ebbtide.base.text import size_text
 from ebbtide.base.tomlfile import absolute_folder
@@ -70,9 +70,8 @@ def _own_address(text: str) -> str:
     "--scratch",
     type=lambda text: Path(absolute_folder("--scratch", text, Path.cwd())),
     metavar="FOLDER",
-    default="/var/tmp",
-    show_default=True,
-    help="Where jobs' code and files go while they run here.",
+    default=lambda: str(usual_scratch()),
+    help="Where jobs' code and files go while they run here. [default: /var/tmp, unless that is mounted noexec]",
 )
 @click.option("--dedicated", is_flag=True, help="Nobody else works on this host, so urgent jobs can be favoured.")
 @click.option(

@@ -213,7 +213,14 @@ class Cluster(Handle):
     def _await_leader(self, watched: list[Service], report: ShowProgress) -> None:
         report("waiting for a controller to lead")
         controllers = self.services("controller")
-        self._await(lambda: any(map(self._leads, controllers)), watched, controllers[0])
+
+        def has_leader() -> bool:
+            healths = list(map(self.health, controllers))
+            if all(causes := [health.unusable_records if health else None for health in healths]):
+                raise ClusterError(f"no controller can lead: {causes[0]}")
+            return any(health and health.leading for health in healths)
+
+        self._await(has_leader, watched, controllers[0])
 
     def _await(
         self,

@@ -16,6 +16,7 @@ from msgspec import Struct, structs
 from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, SERVICES, UNFINISHED
 from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.other_users import other_users
@@ -132,6 +133,11 @@ def _check_place(old: Deployment, new: ClusterConfig) -> None:
     from ebbtide.cloud.registry import open_provider
 
     async def held() -> list[str]:
+        if isinstance(was, Ec2Spec):
+            from ebbtide.cloud.ec2.provider import is_no_region
+
+            if await is_no_region(was, asked_in=getattr(now, key)):
+                return []
         provider = open_provider(was.for_cluster(old.config.cloud.slots_per_machine, new.directory), old.name)
         try:
             return [instance.id for instance in await provider.instances()]
@@ -142,10 +148,10 @@ def _check_place(old: Deployment, new: ClusterConfig) -> None:
     try:
         machines = asyncio.run(held())
     except CloudError as error:
-        raise ConfigError(
-            f"{refusal} cannot be asked for this cluster's machines ({error}). "
-            f"If it has none, as after a typing error, change `{key}` in {old.directory / RECORD} too"
-        ) from None
+        advice = f"If it has none, as after a typing error, change `{key}` in {old.directory / RECORD} too"
+        if isinstance(was, Ec2Spec):
+            advice = "If there is no such region, allow `ec2:DescribeRegions`, by which the new one can tell that"
+        raise ConfigError(f"{refusal} cannot be asked for this cluster's machines ({error}). {advice}") from None
     if machines:
         raise ConfigError(f"{refusal} has machines of this cluster, such as {machines[0]}; run `ebbtide down` first")
 

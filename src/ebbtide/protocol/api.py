@@ -628,6 +628,7 @@ class Health(Struct, frozen=True):
     warnings: list[str] = []  # what the operator must mend, such as a full disk
     came_up: list[str] = []  # if asked for: the `machine_digest` of each machine that has lately come up
     link_version: int = 0  # of its links to other processes; 0 up to release 0.5.0
+    unusable_records: str | None = None  # why no controller can lead until an operator has acted
 
 
 def unanswered_launch(token: str) -> str:

@@ -29,6 +29,10 @@ class DamagedRecordsError(RecordsError):
         self.sound, self.damaged = sound, damaged
 
 
+class UnusableRecordsError(RecordsError):
+    """The store answers, but no leader can start from what it holds until an operator has acted."""
+
+
 class DeposedError(Exception):
     """Another controller leads now, or may. The write was applied before the successor began, or never will be."""
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from ebbtide.base.diskspace import Reserve, is_full, lacks_room
 from ebbtide.store import disk
 from ebbtide.store.record_checks import DIGEST
-from ebbtide.store.records import RecordsError, Step
+from ebbtide.store.records import RecordsError, Step, UnusableRecordsError
 
 FORMAT = 2  # 1 had one table, and no checksums
 TABLES = ("records", "copies")
@@ -143,7 +143,7 @@ def _sound_format(path: Path) -> int | None:
         database.execute("PRAGMA busy_timeout = 1000")
         found: int = database.execute("PRAGMA user_version").fetchone()[0]
         if found > FORMAT:
-            raise RecordsError(f"{path.parent} holds records of format {found}; expected 1 to {FORMAT}")
+            raise UnusableRecordsError(f"{path.parent} holds records of format {found}; expected 1 to {FORMAT}")
         if found == 1 or (found == FORMAT and _structure(database) == expected and is_writable):
             return found
     return None
@@ -176,7 +176,7 @@ def _salvage(source: Path, path: Path) -> None:
                     found[table].extend(rows(damaged, table))
                 database.executemany(f"INSERT OR IGNORE INTO {table} VALUES (?, ?)", found[table])
         if not any(key == DIGEST.encode() for table in TABLES for key, _ in found[table]):
-            raise RecordsError(
+            raise UnusableRecordsError(
                 f"{source} is damaged beyond repair. Restore it, or move it away and see `ebbtide serve --help`"
             )
 

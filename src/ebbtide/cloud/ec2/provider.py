@@ -17,6 +17,7 @@ from botocore.exceptions import (
     NoCredentialsError,
     ParamValidationError,
 )
+from msgspec import structs
 
 from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED, ENLISTED_TAG, TOKEN_TAG, offer_of, run_request
 from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
@@ -93,6 +94,13 @@ class Ec2Provider:
 
     async def now(self) -> float:
         return await self._call(self._now)
+
+    async def regions(self) -> set[str]:
+        """The account's, and all those of other partitions, such as China's, of which EC2 says nothing here."""
+        session = boto3.Session()
+        others = set(session.get_available_partitions()) - {self._ec2.meta.partition}
+        listed = await self._call(lambda: {one["RegionName"] for one in self._ec2.describe_regions()["Regions"]})
+        return listed.union(*(session.get_available_regions("ec2", partition) for partition in others))
 
     async def close(self) -> None:
         self._threads.shutdown(wait=False, cancel_futures=True)
@@ -244,6 +252,17 @@ class Ec2Provider:
         _halving(look_up, ids)
         tagged = {item["InstanceId"] for item in items if _tags(item).get(DEPLOYMENT_TAG) == self._deployment}
         return [id for id in ids if id in tagged]
+
+
+async def is_no_region(spec: Ec2Spec, asked_in: str) -> bool:
+    """Whether another region shows that the one in `spec` does not exist."""
+    provider = Ec2Provider(structs.replace(spec, region=asked_in), "")
+    try:
+        return spec.region not in await provider.regions()
+    except CloudError:
+        return False
+    finally:
+        await provider.close()
 
 
 def _halving(call: Callable[[list[str]], None], ids: list[str]) -> dict[str, ClientError]:

@@ -23,6 +23,7 @@ class Health:
 
     def __init__(self, settings: Settings, records: Records) -> None:
         self.refusal: str | None = None  # why this controller gave up its last leader term before it began
+        self.unusable_records: str | None = None  # why, if it found them so at its last try to lead
         self.members_up: dict[str, bool] = {}  # of the replicated stores
         self._checks_without_reaper = 0  # counted, and not timed, so that a pause of this process blames nobody
         self._warnings: dict[str, str] = {}

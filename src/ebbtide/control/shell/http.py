@@ -68,7 +68,7 @@ def application(
         number = leader.core.outbox.leader if leader else None
         machines = leader.core.machines.lately_up(leader.now()) if leader and "machines" in request.query else []
         came_up = list(map(api.machine_digest, machines))
-        facts = os.getpid(), health.warnings, came_up, handshake.VERSION
+        facts = os.getpid(), health.warnings, came_up, handshake.VERSION, health.unusable_records
         return _json(api.Health(settings.name, leader is not None, number, *facts))
 
     async def get_metrics(request: web.Request) -> web.Response:

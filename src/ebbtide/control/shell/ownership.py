@@ -21,7 +21,7 @@ from ebbtide.control.settings import Settings
 from ebbtide.control.shell.health import Health
 from ebbtide.store import marks
 from ebbtide.store.blobs import Blobs, BlobsError, DirectorySpec, MissingBlobError, UnmarkedError
-from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError
+from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError, UnusableRecordsError
 
 _CHECK_EVERY_S = 5.0
 _RETRY_S = 0.2
@@ -123,7 +123,7 @@ class Ownership:
         if self.accept_loss:
             return
         if owner.deployment:
-            raise RecordsError(f"the record store is that of another cluster, {owner.deployment}. {_WAY_OUT}")
+            raise UnusableRecordsError(f"the record store is that of another cluster, {owner.deployment}. {_WAY_OUT}")
         # An SQLite store is made with the cluster, but a new etcd looks like one that has lost everything.
         if not records and isinstance(self._settings.records, EtcdSpec):
             check = asyncio.to_thread(marks.check_mark, self._blobs, self._settings.deployment)
@@ -137,7 +137,7 @@ class Ownership:
                     "etcd is empty, and only the checkpoint store can tell whether this cluster is new: "
                     f"{str(error) or 'it does not answer'}"
                 ) from None
-            raise RecordsError(f"etcd is empty, though this cluster has run before. {_WAY_OUT}")
+            raise UnusableRecordsError(f"etcd is empty, though this cluster has run before. {_WAY_OUT}")
 
     async def _is_marked(self) -> bool:
         try:
@@ -156,7 +156,7 @@ class Ownership:
             await _drop(leadership, records, [*error.damaged, *theirs])
             return records
         if not error.damaged or not set(vital) <= set(theirs):
-            raise RecordsError(f"the record store is damaged: {error}. {_WAY_OUT}")
+            raise UnusableRecordsError(f"the record store is damaged: {error}. {_WAY_OUT}")
         await _drop(leadership, records, [key for key in error.damaged if key not in vital])
         if jobs:
             self._health.warn("records", f"damaged beyond repair, and set aside: job {', '.join(jobs)}. {_WAY_OUT}")

@@ -30,7 +30,16 @@ from ebbtide.control.shell.ownership import Ownership
 from ebbtide.control.shell.scrubber import Scrubber
 from ebbtide.store import sqlite
 from ebbtide.store.backends import open_blobs, open_records
-from ebbtide.store.records import PREPARE_AFTER_S, DeposedError, EtcdSpec, Leadership, Records, RecordsError, SqliteSpec
+from ebbtide.store.records import (
+    PREPARE_AFTER_S,
+    DeposedError,
+    EtcdSpec,
+    Leadership,
+    Records,
+    RecordsError,
+    SqliteSpec,
+    UnusableRecordsError,
+)
 from ebbtide.transport import link
 from ebbtide.transport.acceptor import Acceptor, HandshakeQueue
 from ebbtide.transport.authority import Authority
@@ -155,7 +164,7 @@ class _Candidate:
             self._has_won = True
             forgetting.cancel()
             loaded = await self._ownership.load(leadership)
-            self._health.refusal = None
+            self._health.refusal = self._health.unusable_records = None
             try:
                 self.leader = LeaderTerm(resources, leadership, loaded, self._timings)
             except ValueError as error:
@@ -180,6 +189,7 @@ class _Candidate:
         except RecordsError as error:
             log.warning("the record store: %s", error)
             self._health.refusal = str(error) if leadership and not self.leader else None
+            self._health.unusable_records = str(error) if isinstance(error, UnusableRecordsError) else None
         except ServiceError:
             raise
         except Exception:
