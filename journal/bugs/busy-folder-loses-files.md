@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The journal marks both names of a renamed folder, and the next save looks at everything below them.
 
-**Cost.** A cleaner's removal below such a folder is not noticed if it falls between the same two saves.
+**Cost.** Until the next save, [a cleaner](cleaner-takes-one-file.md) is not noticed if it takes the very name on which a call has raced with the rename.
 
 **Test.** `tests/directory/test_own_tree.py`.

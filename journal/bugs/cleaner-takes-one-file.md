@@ -10,7 +10,14 @@ Status: partly fixed
 
 The journal also logs the start and end of each call on a name. So a removal is noticed even if the job itself removes and remakes that name between the same two saves.
 
-**Left.** A Python job's `TMPDIR` has no journal, and is not checked. Its files keep their times through a move, so a cleaner can take an old one, as it can under `mpiexec`.
-Nor is a removal noticed below [a folder that the job renames](busy-folder-loses-files.md) between the same two saves.
+*A renamed folder.* Every loss below [a folder that the job renames](busy-folder-loses-files.md) was at first excused, since other ranks' calls there may be recorded under the old path.
+Each call now finds out whether it has met such a rename. Only the name that it has worked on is then left unchecked, until the next save.
 
-**Test.** `tests/directory/test_own_tree.py`. What is left is in `tests/known_issues/test_files.py`.
+*`TMPDIR` and `/dev/shm`.* These travel in the rank's image, and have no journal. The worker now remembers the names that the rank's calls have left there (`directory/home_names.py`).
+It checks one before it is made again, and all at each capture and at the rank's end. On a cluster, a job that had lost one of ten such files rolled back once and gave the right sum.
+
+**Cost.** To make and remove a file takes 918 to 1,415 µs in the job's directory, against 785 to 1,537, and 334 to 673 µs in `/dev/shm`, against 345 to 541 (three runs each, on a busy host).
+
+**Left.** That unchecked name, wherever it occurs in the tree. The racing call has gone through a descriptor, so its worker does not know in which folder it has landed.
+
+**Test.** `tests/directory/test_own_tree.py` and `tests/directory/test_home_names.py`. What is left is in `tests/known_issues/test_files.py`.

@@ -177,3 +177,45 @@ def test_a_write_that_a_quota_refuses_is_noticed_though_the_disk_has_room(tmp_pa
     after = calls.files.before(AtHome(str(tmp_path)) if is_at_home else Write(log := f"{calls.cwd}/log", log, 0, 1))
     with pytest.raises(DiskFull):
         after and after(-errno.EDQUOT)
+
+
+@pytest.mark.parametrize("then", ["nothing", "makes it again", "renames it again", "works beside it"])
+def test_a_cleaner_is_noticed_in_a_folder_that_the_job_has_just_renamed(tmp_path, then):
+    job = Job(tmp_path, shipped={"running/table": b"old"})
+    job.ranks[0].rename("running", "done")
+    os.unlink(f"{job.ranks[0].cwd}/done/table")
+    if then == "renames it again":
+        job.ranks[0].rename("done", "archived")
+    elif then != "nothing":
+        job.ranks[1].append("done/table" if then == "makes it again" else "done/log", b"new")
+    with pytest.raises(DirectoryError, match="done/table was removed"):
+        job.save()
+
+
+@pytest.mark.parametrize("mode", ["shared", "private"])
+def test_nor_is_a_removal_taken_for_one_if_its_folder_was_renamed_just_before_the_call_was_told(tmp_path, mode):
+    calls = (job := Job(tmp_path, mode, shipped={"running/old": b"old"})).ranks[0]
+    calls.rename("running", "done")
+    calls.mkdir("running")
+    removed = calls.files.before(Remove(f"{calls.cwd}/running/old"))
+    os.unlink(f"{calls.cwd}/done/old")
+    calls.write("done/old", b"new")
+    removed(0)
+    job.save()
+    assert job.fetch() == {"done/old": b"new"}
+
+
+def test_a_quota_that_shows_only_at_a_close_is_noticed_in_a_ranks_home(tmp_path, monkeypatch):
+    job = Job(tmp_path)
+    job.ranks[0].files.before(AtHome(f"{tmp_path}/worker-0/home", size_bytes=1))(1)
+    monkeypatch.setattr("ebbtide.directory.room.lacks_room", lambda folder: folder.name == "worker-0")
+    with pytest.raises(DiskFull, match="worker-0"):
+        job.save()
+
+
+def test_a_cleaner_is_noticed_in_a_folder_that_the_job_then_renames(tmp_path):
+    job = Job(tmp_path, shipped={"running/table": b"old"})
+    os.unlink(f"{job.ranks[0].cwd}/running/table")
+    job.ranks[0].rename("running", "done")
+    with pytest.raises(DirectoryError, match="running/table was removed"):
+        job.save()

@@ -10,6 +10,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
 from ebbtide.snapshot import sources
 from ebbtide.snapshot.errors import Unsavable
+from ebbtide.snapshot.file_events import Remove
 from ebbtide.store.blobs import StoreFullError
 from tests.directory.rig import Job
 from tests.directory.second_writer import FOREIGN, write
@@ -123,11 +124,14 @@ async def test_a_removed_file_is_not_moved_if_a_rank_may_have_heard_through_a_fi
     assert not has_moved
 
 
-@known("names below a renamed folder may have changed with no record")
-def test_a_cleaner_is_noticed_in_a_folder_that_the_job_has_just_renamed(tmp_path):
-    job = Job(tmp_path, shipped={"running/table": b"old"})
+@known("a call that races with its folder's rename may have landed anywhere")
+def test_a_cleaner_is_noticed_though_a_call_on_a_namesake_has_raced_with_a_rename(tmp_path):
+    job = Job(tmp_path, shipped={"running/table": b"old", "table": b"old"})
+    removed = job.ranks[1].files.before(Remove(f"{job.ranks[1].cwd}/running/table"))
     job.ranks[0].rename("running", "done")
     os.unlink(f"{job.ranks[0].cwd}/done/table")
+    removed(0)
+    os.unlink(f"{job.ranks[0].cwd}/table")
     with suppress(DirectoryError):
         job.save()
         raise AssertionError("the job is saved without its table")

@@ -16,6 +16,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     first_makers.py    private mode: settles which rank has made a folder first
     reservations.py    private mode: makes a look for a folder wait for a rank that is about to make it
     node_names.py      notices that a rank needs another rank's file in /dev/shm or TMPDIR
+    home_names.py      notices that a cleaner has taken a rank's own file there
     merging.py         makes one shared tree of the ranks' own, when a job leaves private mode
     elsewhere.py       files that a job writes outside its directory
     evidence.py        what proves that such a file's bytes are the job's

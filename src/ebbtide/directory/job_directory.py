@@ -181,7 +181,7 @@ class JobDirectory:
             if self._elsewhere:
                 self._elsewhere.flush()
             for files in list(self._ranks.values()):
-                files.room.check_quota()
+                files.check_quotas()
 
     def mark(self, iteration: int, final: bool = False) -> Boundary:
         """Every rank of the job stands still, or has ended. Each worker calls this before its own ranks run on."""

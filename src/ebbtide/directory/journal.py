@@ -5,7 +5,9 @@ The journal has a folder for each *interval*, which runs from one checkpoint's b
     name.<digest of a path>    what the name stood for: nothing, a folder, or an inode
     there.<digest of a path>   says that the job's last call on the name has left something there
     calls.<digest of a path>   a bracket for the start and the end of each call on the name
-    moved.<digest of a path>   a folder was renamed from or to it, so that names below it may have changed unrecorded
+    moved.<digest of a path>   the same, for each rename of a folder from or to it
+    raced.<digest of a name>   a call on this last name has met such a rename above it, so its records may be misplaced
+    lost.<digest of a path>    the name had gone when the job came back to it, which only such a race can excuse
     turn.<digest of a path>    which rank has used a scratch file last; see `Noter.watch_scratch`
     link.<inode>               a hard link, which keeps a file whose name is removed or replaced
     copied.<inode>             says that the records below hold the whole file, so that it needs no link
@@ -174,18 +176,39 @@ class Journal:
         there, log = (Path(self._records, _name_record(self.relative(path), kind)) for kind in ("there", "calls"))
         if there.exists() and not os.path.lexists(path):  # which proves nothing during another worker's call
             with fenced_if_missing():
-                is_quiet = 2 * (calls := log.read_bytes()).count(b"(") == len(calls)
+                is_quiet = _is_quiet(calls := log.read_bytes())
                 is_lost = is_quiet and there.exists() and not os.path.lexists(path) and log.read_bytes() == calls
-            if is_lost and not _is_below_a_moved(Path(self._records), self.relative(path)):
+            if is_lost and not self._moves_above([path]):
                 raise removed_by_a_cleaner(Path(path))
-        self._log_call(path, b"(")
+            if is_lost:
+                self._log("lost", self.relative(path))
+        self._log("calls", self.relative(path), b"(")
 
-    def note_move(self, folder: str) -> None:
+    def watch_for_races(self, paths: list[str], moves_folder: bool) -> Callable[[int], None]:
+        """A call is about to change these names. What this returns comes after the call's `settle_name`."""
+        earlier, inode, moved = self._moves_above(paths), _inode_at(paths[0]), set(paths if moves_folder else ())
+        for path in moved:
+            self._log("moved", self.relative(path), b"(")
+
+        def end(result: int) -> None:
+            for path in moved:
+                self._log("moved", self.relative(path), b")")
+            if moves := self._moves_above(paths):
+                has_missed = result >= 0 and _inode_at(paths[0]) == inode  # the folder had moved before this began
+                if has_missed or not _is_quiet(earlier) or len(moves) != len(earlier) + 2 * len(moved):
+                    for path in paths:
+                        self._log("raced", os.fsencode(os.path.basename(path)))
+
+        return end
+
+    def _moves_above(self, paths: list[str]) -> bytes:
+        folders = {folder for path in paths for folder in _above(self.relative(path) + b"/")}
+        logs = (f"{self._records}/{_name_record(folder, 'moved')}" for folder in folders)
         with fenced_if_missing():
-            Path(self._records, _name_record(self.relative(folder), "moved")).touch()
+            return b"".join(Path(log).read_bytes() for log in logs if os.access(log, os.F_OK))
 
-    def _log_call(self, path: str, bracket: bytes) -> None:
-        with fenced_if_missing(), open(f"{self._records}/{_name_record(self.relative(path), 'calls')}", "ab", 0) as log:
+    def _log(self, kind: str, name: bytes, bracket: bytes = b"") -> None:
+        with fenced_if_missing(), open(f"{self._records}/{_name_record(name, kind)}", "ab", 0) as log:
             log.write(bracket)
 
     def keep_time_above(self, path: str) -> None:
@@ -205,7 +228,7 @@ class Journal:
             with fenced_if_missing():
                 record.touch() if is_there else record.unlink(missing_ok=True)
             is_noted = is_there
-        self._log_call(path, b")")
+        self._log("calls", self.relative(path), b")")
 
     def release(self, path: str, link: str) -> None:
         """The call has run. If the file still has a name, a copy replaces the link, which programs could count."""
@@ -313,19 +336,23 @@ class Past:
     def find_loss(self, first: int, there: set[bytes]) -> bytes | None:
         """A name that has gone with no call of the job's, since the interval `first` began with the names `there`."""
         intervals = (self.journal / str(one) for one in intervals_in(self.journal) if first <= one < self.since)
+        touched = set[bytes]()  # a folder among these may have gone after the loss, by the job's own call
         with fenced_if_missing():
             for folder in intervals:
-                for was in (decode_entry(record.read_bytes()) for record in folder.glob("name.*")):
-                    if was.path in there and not was.mode and not _is_below_a_moved(folder, was.path):
+                records = set(os.listdir(folder))
+                for was in (decode_entry((folder / one).read_bytes()) for one in records if one.startswith("name.")):
+                    is_lost = (was.path in there and not was.mode) or _name_record(was.path, "lost") in records
+                    if is_lost and not _has_raced(records, was.path):
                         return was.path
+                    touched.add(was.path)
                     there.discard(was.path)
-                    there.update([was.path] if (folder / _name_record(was.path, "there")).exists() else [])
-                if any(folder.glob("moved.*")):
-                    there = {path for path in there if not _is_below_a_moved(folder, path)}
+                    there.update([was.path] if _name_record(was.path, "there") in records else [])
+                if any(one.startswith("raced.") for one in records):
+                    there = {path for path in there if not _has_raced(records, path)}
         top = os.fsencode(self.tree)
         for path in sorted(path for path in there if not os.path.lexists(top + b"/" + path)):
             with self.version(path) as version:
-                if not version.entry.mode and self._was_folder(os.path.dirname(path)):
+                if not version.entry.mode and ((above := os.path.dirname(path)) in touched or self._was_folder(above)):
                     return path
         return None
 
@@ -389,8 +416,18 @@ def _above(path: bytes) -> Iterator[bytes]:
         yield path
 
 
-def _is_below_a_moved(interval: Path, path: bytes) -> bool:
-    return any((interval / _name_record(folder, "moved")).exists() for folder in _above(path))
+def _has_raced(records: set[str], path: bytes) -> bool:
+    return any(_name_record(name, "raced") in records for name in path.split(b"/"))
+
+
+def _is_quiet(brackets: bytes) -> bool:
+    return 2 * brackets.count(b"(") == len(brackets)
+
+
+def _inode_at(path: str) -> int:
+    with suppress(OSError):
+        return os.lstat(path).st_ino
+    return 0
 
 
 def _name_record(path: bytes, kind: str = "name") -> str:

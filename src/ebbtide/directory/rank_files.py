@@ -8,8 +8,8 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from dataclasses import dataclass
-from functools import cached_property, partial
+from dataclasses import dataclass, field
+from functools import cached_property
 from pathlib import Path
 
 from msgspec import structs
@@ -18,6 +18,7 @@ from ebbtide.directory.elsewhere import After, Elsewhere
 from ebbtide.directory.errors import Fenced, naming_trouble
 from ebbtide.directory.evidence import Call, digest, state_of
 from ebbtide.directory.first_makers import FirstMakers, Maker
+from ebbtide.directory.home_names import HomeNames
 from ebbtide.directory.journal import Journal, names_below
 from ebbtide.directory.noting import Noter
 from ebbtide.directory.reservations import Reservations
@@ -69,6 +70,7 @@ class RankFiles:
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
     pids: Callable[[], list[int]] = list  # of its processes
     _room_at_home: Room | None = None
+    _home_names: HomeNames = field(default_factory=HomeNames)
 
     @property
     def job_folder(self) -> str:
@@ -106,12 +108,28 @@ class RankFiles:
         with self.lock:
             self.outside.node.before(event)
 
-    def _before_at_home(self, event: AtHome) -> After:
-        self._room_at_home = self._room_at_home or Room(Path(event.path))
+    def _before_at_home(self, event: AtHome) -> After | None:
+        def end(result: int) -> None:
+            if event.names:
+                self._home_names.end_call()
+            check_result(event.path, is_tight, result)
+
+        self._room_at_home = self._room_at_home or Room(Path(event.path).parent)
         with naming_trouble(event.path):
-            return partial(check_result, event.path, self._room_at_home.is_tight(event.size_bytes))
+            if event.names:
+                self._home_names.begin_call(event.names, is_checked=not event.is_done)
+            is_tight = self._room_at_home.is_tight(event.size_bytes)
+        if event.is_done:
+            end(0)
+        return None if event.is_done else end
+
+    def check_quotas(self) -> None:
+        for room in filter(None, (self.room, self._room_at_home)):
+            room.check_quota()
 
     def holds(self, paths: list[str]) -> None:
+        with naming_trouble("the rank's TMPDIR"):
+            self._home_names.check()
         self.elsewhere.hold(self.rank, (os.fsencode(path) for path in paths if not is_within(path, self.job_folder)))
 
     def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
@@ -133,6 +151,10 @@ class RankFiles:
                 self.noter.before(event)
             check = self.noter and self.noter.watch_scratch(path, event, self.journal.turn_of)
             afters: list[After] = [lambda _: check()] if check else []
+            if isinstance(event, Create | Remove | Rename):
+                names = [event.old, path] if isinstance(event, Rename) else [path]
+                end = self.journal.watch_for_races(names, bool(names[1:]) and any(map(os.path.isdir, names)))
+                return self._ending(path, path, event, [*afters, *self._keep(event), end])
             if isinstance(event, Change):
                 return self._ending(path, path, event, afters + self._keep(event))
             return self._ending(path, path, event, afters) if afters else None
@@ -271,9 +293,6 @@ class RankFiles:
             case Remove(path) if os.path.lexists(path) or not self.is_private:  # another rank may make it meanwhile
                 return self._keep_name(path)
             case Rename(old, new):
-                if os.path.isdir(old) or os.path.isdir(new):  # other ranks or threads may be working in it
-                    self.journal.note_move(old)
-                    self.journal.note_move(new)
                 return [after for name in _renamed_names(old, new) for after in self._keep_name(name)]
             case Write(path, handle, start, end) if start < end:
                 self.journal.keep_bytes(path, handle, start, end)

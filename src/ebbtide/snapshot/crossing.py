@@ -17,6 +17,7 @@ from contextlib import suppress
 from functools import partial
 
 from ebbtide.snapshot import procfs
+from ebbtide.snapshot.file_calls import at_home
 from ebbtide.snapshot.file_events import Create, Open, Read, Remove, Rename, SetAttributes
 from ebbtide.snapshot.tree import Tree
 
@@ -31,10 +32,11 @@ def rename(tree: Tree, old: str, new: str) -> int:
             for path in _walk(old):
                 _copy(tree, path, draft + path[len(old) :])
             tree.act(Rename(draft, new), partial(os.rename, draft, new))
+            _remove(tree, old)
         finally:
             if os.path.lexists(draft):
                 _remove(tree, draft)
-        _remove(tree, old)
+            tree.tell(at_home(tree, [old, new], with_contents=True, is_done=True))
     except OSError as error:
         return -(error.errno or errno.EIO)
     return 0

@@ -44,7 +44,7 @@ getdents getdents64 flock fcntl statx"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
 _SOURCES = {"copy_file_range": 0, "sendfile": 1}  # which argument is read from; the next points to its offset
-_MAKING = "mkdir", "mknod", "symlink", "link", "rename"  # how the calls that make a name begin
+_NAMING = "mkdir", "mknod", "symlink", "link", "rename", "bind", "unlink", "rmdir"  # how such calls' names begin
 _PART_BYTES = 1 << 20
 
 CHANGES: dict[str, When] = {
@@ -63,7 +63,9 @@ def events(
     for link in (link for path in paths for link in path.links) if tree.watches_reads else ():
         if tree.view.is_watched(link):
             yield Read(link, opened=False, passed=True)
-    if not paths:
+    if name == "exit_group" and task.pid == tree.main:
+        yield whole_home(tree)
+    elif not paths:
         if event := _on_descriptor(tree, task, name, arguments):
             if isinstance(event, Write) and tree.watches_reads and _may_use_the_length(tree, task, name, event):
                 yield Read(event.path, opened=False)
@@ -71,9 +73,20 @@ def events(
     elif any(tree.view.is_watched(path.host) for path in paths):
         yield from _on_paths(tree, task, name, arguments, paths[0].host, paths[-1].host)
     elif tree.view.at_home(paths[-1].host) and (
-        name.startswith(_MAKING) or (open_flags(name, arguments) or 0) & _WRITING
+        name.startswith(_NAMING) or (open_flags(name, arguments) or 0) & _WRITING
     ):
-        yield AtHome(tree.view.home)
+        yield at_home(tree, [path.host for path in paths], with_contents=name.startswith("rename"))
+
+
+def at_home(tree: Tree, paths: list[str], with_contents: bool, is_done: bool = False) -> AtHome:
+    home = tree.view.home
+    if with_contents and (any(map(os.path.isdir, paths)) or not any(map(os.path.isfile, paths))):
+        paths = [*paths, *(f"{path}/" for path in paths)]
+    return AtHome(home, 0, tuple(path for path in paths if path.startswith((f"{home}/tmp/", f"{home}/shm/"))), is_done)
+
+
+def whole_home(tree: Tree, is_done: bool = False) -> AtHome:
+    return at_home(tree, [f"{tree.view.home}/tmp", f"{tree.view.home}/shm"], True, is_done)
 
 
 def tell_maps(tree: Tree) -> None:

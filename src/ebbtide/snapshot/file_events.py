@@ -97,10 +97,12 @@ class Lock(Struct, frozen=True):
 
 
 class AtHome(Struct, frozen=True):
-    """A call is about to take room in the rank's home, which holds a Python job's TMPDIR, /dev/shm and the caches."""
+    """A call is about to change the rank's home, which holds a Python job's TMPDIR, /dev/shm and the caches."""
 
     path: str  # of the home
     size_bytes: int = 0
+    names: tuple[str, ...] = ()  # that it may make or remove in the first two; "d/" stands for all that is in "d"
+    is_done: bool = False  # the tracer has changed those itself
 
 
 FileEvent = AtHome | Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock

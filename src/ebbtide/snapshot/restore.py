@@ -32,6 +32,7 @@ from ebbtide.snapshot import (
     x86_64,
 )
 from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.file_calls import whole_home
 from ebbtide.snapshot.file_events import Open
 from ebbtide.snapshot.head import EndedChild, GivenFile, Head, Named, Process, RegularFile, SignalFd, Stored, Thread
 from ebbtide.snapshot.image import PAGE_BYTES, Image
@@ -61,6 +62,7 @@ def restore(tree: Tree, head: Head, image: Image, stand_ins: Mapping[Stored, str
     _recall(tree, head, stand_ins)
     remove_tree(tree.view.home)
     home.restore(tree.view.home, head.home, contents)
+    tree.tell(whole_home(tree, is_done=True))
     _find_named_files(tree, head)
     restorable.check(tree, head)
     tree.identities.restore(head)
