@@ -251,3 +251,48 @@ def test_old_jobs_whose_keys_have_expired_are_taken_only_if_they_are_as_many_as_
     ours.blobs.objects |= theirs.blobs.objects if is_shared else {}
     lose_catalogue(ours)
     assert (listed(ours), bool(ours.core.archiver.warning)) == ([] if is_shared else own, is_shared)
+
+
+def cancelled(world):
+    job = world.start()
+    world.blobs.put(world.core.jobs[job].code_key, [b"code"])
+    world.commands.cancel(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "cancelled")
+    return job, world.core.jobs[job].full_id
+
+
+def resume(world, job):
+    with world.restoring(job):
+        world.commands.resume(world.now, world.key(), job)
+    world.flush()
+
+
+def accept_loss(world):
+    world.store = {}
+    world.take_over()
+    world.core.archiver.accept_loss()
+    world.run(1)
+
+
+def test_a_job_that_had_ended_and_was_resumed_before_the_loss_repeats_no_attempts_number(world):
+    job, folder = cancelled(world)
+    archive(world, job)
+    for _ in range(2):
+        world.blobs.put(f"jobs/{folder}/begun/{(lost := world.status(job).term + 1)}", [b"begun"])
+        accept_loss(world)
+        resume(world, job)
+        assert world.status(job).term > lost
+
+
+def test_older_records_do_not_delete_what_a_later_attempt_has_archived(world):
+    job, _ = cancelled(world)
+    backup = dict(world.store)
+    resume(world, job)
+    world.until(lambda: world.status(job).state == "running")
+    world.coordinator(job).ends_at = world.status(job).iteration + 20
+    archive(world, job)
+    world.store = backup
+    world.take_over()
+    archive(world, job)
+    accept_loss(world)
+    assert world.status(job).state == "completed"

@@ -6,7 +6,7 @@ from itertools import islice
 
 from msgspec import structs
 
-from ebbtide.control.archive.catalogue import Catalogue, is_archived_job
+from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
@@ -16,6 +16,7 @@ from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import is_all_there
+from ebbtide.store.notices import has_notices
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 from ebbtide.store.removed_files import release_removed
@@ -48,8 +49,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case ProbeStore(job):
             blobs.put(key := f"jobs/{job}/probe-{secrets.token_hex(8)}", [b""])
             blobs.delete([key])
-        case requests.FindCheckpoint(_, ref):
-            return ref if is_all_there(blobs, ref) else None
+        case requests.FindCheckpoint(_, ref, has_gone_back):
+            return ref if not (has_gone_back and has_notices(blobs, ref.job)) and is_all_there(blobs, ref) else None
         case requests.FindOffer(_, ref, after):
             return ref if has_arrived(blobs, ref, after) else None
         case requests.FindCode(_, key, checksum):
@@ -63,10 +64,9 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.ListUnneeded(job, None):
             mapped_files.release(blobs, job)
             return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
-        case requests.ListUnneeded(job, int(keep_from), _, imageless):
+        case requests.ListUnneeded(job, int(keep_from), _, imageless, attempt):
             sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
-            # The job is in the record store, so any archived copy of it is out of date.
-            keys = {*store.obsolete(keep_from), *filter(is_archived_job, sizes)}
+            keys = {*store.obsolete(keep_from), *Catalogue(blobs).out_of_date(sizes, attempt)}
             if imageless:
                 keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job)}
                 keys.update(() if imageless[0].has_failed else release_removed(blobs, job))

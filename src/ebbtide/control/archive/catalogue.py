@@ -27,6 +27,7 @@ from ebbtide.store.tree import Root, Row, Tree
 _NAMED = 1000  # unlisted jobs at most, so that the record fits one write
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
 _OF_ATTEMPT = re.compile(r"jobs/([^/]+)/state/\d+-(\d+)-")
+_BEGUN = re.compile(r"jobs/([^/]+)/begun/(\d+)")
 _STOPPED = re.compile(r"jobs/[^/]+/stopped-\d+-\d+-\d+")  # the attempt, the leader term and its serial number
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 _decode_spending = msgspec.msgpack.Decoder(Spending).decode
@@ -83,6 +84,12 @@ class Catalogue:
         if key not in keys:
             write_document(self._blobs, key, job)
         self._blobs.delete([one for one in keys if _stop_order(original(one)) < _stop_order(key)])
+
+    def out_of_date(self, keys: Iterable[str], attempt: int) -> list[str]:
+        """The archived copies of a job that is in the records. One of a later attempt shows that those are older."""
+        copies = list(filter(is_archived_job, keys))
+        later = {job.entry.key for job in self._readable({*map(original, copies)}) if _record_of(job).term > attempt}
+        return [key for key in copies if original(key) not in later]
 
     def with_old_log(self, job: StoredJob) -> StoredJob:
         """Takes in the job's `unread_log`, if the store has that by now."""
@@ -152,6 +159,7 @@ class Catalogue:
             inherited = self._shown_to_be_inherited(keys, owners, submitted, record.missing)
 
         last_run = dict(sorted((found[1], int(found[2])) for found in map(_OF_ATTEMPT.match, stored) if found))
+        begun = dict(sorted((found[1], int(found[2])) for found in map(_BEGUN.match, stored) if found))
 
         def is_out_of_date(job: StoredJob) -> bool:
             """Whether it has been resumed since, and this document names no checkpoint that the store still has."""
@@ -168,7 +176,7 @@ class Catalogue:
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
             entries: dict[str, Entry] = {}
             for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]):
-                entry = job.entry
+                entry = structs.replace(job.entry, last_attempt=begun.get(job.entry.full_id, 0))
                 if not is_ours(job):
                     unlisted.discard(entry.full_id)
                 elif entry.full_id not in with_data and (entry.summary.stored_bytes or _STOPPED.fullmatch(entry.key)):
@@ -181,7 +189,7 @@ class Catalogue:
                     entries[entry.id], attempts[entry.full_id] = entry, attempt
                     suspended.pop(entry.id, None)
                 elif record.accepts_loss:
-                    suspended[entry.id], attempts[entry.full_id] = job, attempt
+                    suspended[entry.id], attempts[entry.full_id] = structs.replace(job, entry=entry), attempt
                     entries.pop(entry.id, None)
             record = self.update(record, list(entries.values()), ())
         known = {*hidden, *suspended}

@@ -83,6 +83,7 @@ class Entry(Struct, frozen=True):
     fixed_by_period: dict[int, float] = {}  # `Spending.fixed_minutes`
     packing: float = 0.0
     is_too_short: bool = False  # stored, since the totals that an earlier release summed count no job as that
+    last_attempt: int = 0  # of which a rebuild has found a trace. The job's records may be from before a resume
 
     @property
     def id(self) -> str:

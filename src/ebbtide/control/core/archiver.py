@@ -47,6 +47,7 @@ from ebbtide.control.core.store_requests import (
     DeleteKeys,
     Failed,
     JobToArchive,
+    ListUnneeded,
     Outcome,
     RebuildArchive,
     UpdateArchive,
@@ -176,7 +177,7 @@ class Archiver:
         self.ended[job.id] = job
         imageless = tuple(job.work.restorable) if job.work.is_final else ()
         due_at = max(since + LINGER_S, job.readers.held_until(job.record.keep_from))
-        self.sweeps.add(job.full_id, job.record.keep_from, due_at, imageless)
+        self.sweeps.add(ListUnneeded(job.full_id, job.record.keep_from, 0, imageless, job.record.term), due_at)
 
     def release(self, job: str) -> None:
         """Stops archiving a job that runs again or is deleted."""
@@ -191,10 +192,8 @@ class Archiver:
         restored: dict[str, tuple[Job, Entry, bool]] = {}
         try:
             for entry, stored_job, is_newest in archived:
-                loaded = stored.Loaded(stored_job.records)
-                job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
+                job = self._load_stored(entry, stored_job)
                 restored[job.id] = job, entry, is_newest
-                job.log.restore(stored_job.log, job.record.resizes)
                 self._storage.set_bytes(job, entry.summary.stored_bytes or 0)
             yield
         finally:
@@ -289,12 +288,17 @@ class Archiver:
 
     def bring_back(self, suspended: StoredJob) -> Job:
         """Puts a job back in the records, which have lost it."""
-        id, loaded = suspended.entry.id, stored.Loaded(suspended.records)
-        job = self._load(id, loaded.folder("specs", stored.SpecRecord)[id], loaded)
-        job.log.restore(suspended.log, job.record.resizes)
+        job = self._load_stored(suspended.entry, suspended)
         for key, record in _records_of(job).items():
             self._outbox.write(job.id, key, record)
         job.log.save_all()
+        return job
+
+    def _load_stored(self, entry: Entry, stored_job: StoredJob) -> Job:
+        loaded = stored.Loaded(stored_job.records)
+        job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
+        job.log.restore(stored_job.log, job.record.resizes)
+        job.record.term = max(job.record.term, entry.last_attempt)
         return job
 
     def _to_archive(self, now: float, job: Job, kind: str = "ended") -> JobToArchive:

@@ -10,9 +10,10 @@ import math
 from collections.abc import Callable
 from itertools import islice
 
+from msgspec import structs
+
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, Outcome, Unneeded
-from ebbtide.job.spec import CheckpointRef
 
 RETRY_S = 5.0
 _AT_ONCE = 4
@@ -29,10 +30,10 @@ class GarbageCollector:
         self._paused_until = -math.inf
         self.denial: str | None = None  # why the store did not allow the last deletion
 
-    def add(self, job: str, keep_from: int | None, due_at: float, imageless: tuple[CheckpointRef, ...] = ()) -> None:
+    def add(self, listing: ListUnneeded, due_at: float) -> None:
         """Queues the objects that `ListUnneeded` finds."""
-        self.drop(job)
-        self._waiting[job] = due_at, ListUnneeded(job, keep_from, self._outbox.serial(), imageless)
+        self.drop(listing.job)
+        self._waiting[listing.job] = due_at, structs.replace(listing, serial=self._outbox.serial())
 
     def drop(self, job: str) -> None:
         self._waiting.pop(job, None)
@@ -64,4 +65,4 @@ class GarbageCollector:
             self._collected(now, listing.job, request.kept_bytes)
         else:
             self._paused_until = now + RETRY_S
-            self.add(listing.job, listing.keep_from, now, listing.imageless)
+            self.add(listing, now)

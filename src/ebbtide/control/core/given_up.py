@@ -38,4 +38,4 @@ def _request_for(job: Job) -> FindCode | FindCheckpoint | None:
     if job.restarts.awaits_code:
         return FindCode(job.id, job.code_key, job.submitted.code_checksum)
     ref = job.work.resume_point if job.restarts.awaits_checkpoint else job.wanted_back
-    return FindCheckpoint(job.id, ref) if ref else None
+    return FindCheckpoint(job.id, ref, has_gone_back=not job.restarts.awaits_checkpoint) if ref else None

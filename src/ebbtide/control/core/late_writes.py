@@ -9,6 +9,7 @@ import heapq
 from ebbtide.control.archive.formats import ErasedRecord
 from ebbtide.control.core.garbage import GarbageCollector
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.store_requests import ListUnneeded
 
 FIRST_LOOK_S = 240.0  # twice as long as a lease lasts
 
@@ -28,7 +29,7 @@ class LateWrites:
 
     def advance(self, now: float) -> None:
         while self._due and self._due[0][0] <= now:
-            self.erasures.add(heapq.heappop(self._due)[1], None, now)
+            self.erasures.add(ListUnneeded(heapq.heappop(self._due)[1]), now)
         self.erasures.advance(now)
 
     def _emptied(self, now: float, job: str, kept_bytes: int) -> None:

@@ -21,7 +21,7 @@ from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.late_writes import LateWrites
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.store_requests import Expired, Failed, FindExpired, Outcome
+from ebbtide.control.core.store_requests import Expired, Failed, FindExpired, ListUnneeded, Outcome
 from ebbtide.control.core.uploads import Uploads
 from ebbtide.control.settings import Tuning
 
@@ -59,7 +59,7 @@ class Retention:
         self._last_pass: set[str] = set()  # being erased after nothing can write any more
         self._check_at = self._recheck_at = -math.inf
         for job in erasing:
-            self.erasures.add(self._full_id(job), None, -math.inf)
+            self.erasures.add(ListUnneeded(self._full_id(job)), -math.inf)
 
     def has_objects(self, job: str) -> bool:
         """Whether a deleted job still takes up its space."""
@@ -131,7 +131,7 @@ class Retention:
     def _erase(self, now: float, job: str) -> None:
         if self._is_quiet(now, job):
             self._last_pass.add(job)
-        self.erasures.add(self._full_id(job), None, now)
+        self.erasures.add(ListUnneeded(self._full_id(job)), now)
 
     def _full_id(self, job: str) -> str:
         return full_id(job, self.erasing[job].incarnation)

@@ -37,6 +37,7 @@ class FindCheckpoint(StoreRequest, frozen=True):
 
     job: str
     ref: CheckpointRef
+    has_gone_back: bool = False  # then None too if the job changes files elsewhere, since nothing redoes what is undone
 
 
 class FindOffer(StoreRequest, frozen=True):
@@ -62,9 +63,10 @@ class ListUnneeded(StoreRequest, frozen=True):
     """
 
     job: str
-    keep_from: int | None
-    serial: int  # tells this listing from others of the same job
+    keep_from: int | None = None
+    serial: int = 0  # tells this listing from others of the same job
     imageless: tuple[CheckpointRef, ...] = ()  # all its checkpoints, if it can never run again and so needs no image
+    attempt: int = 0  # as in its record
 
 
 class Unneeded(Struct, frozen=True):
