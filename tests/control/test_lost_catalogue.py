@@ -258,6 +258,7 @@ def cancelled(world):
     world.blobs.put(world.core.jobs[job].code_key, [b"code"])
     world.commands.cancel(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "cancelled")
+    world.run(1)
     return job, world.core.jobs[job].full_id
 
 
