@@ -24,6 +24,7 @@ DECIDE_EVERY_S = 3.0
 SMOOTH_S, QUICK_S = 60.0, 8.0  # the memory of the moving averages that follow the trend, and that catch a sudden rise
 SAFE_PART = 0.95  # of its fixed size keeps a job on time whatever its load does
 LEAD_S = 10.0  # beyond a boot: to notice a sudden rise, and to move workers to the new machines
+RETREAT_S = LEAD_S + 2 * QUICK_S  # the same, to be sure that sharing is dear, and to have whole cores again
 SPARE_SLACK_S = 20.0  # is kept beyond the reserve, so that noise does not change the claim or the workers
 MARGIN = 0.04  # of the job's time is kept as slack too, since the baseline is only an estimate
 FEEDBACK_S = 200.0  # a claim aims to bring the slack to its target in this long
@@ -35,10 +36,9 @@ DWELL_S = 200.0  # between two such changes, or a quarter of it if the job needs
 LARGE_GAIN = 0.1
 LEAST_LOSS_S = 4.0  # to waits for cores, before a job stops sharing: a slow move can cost a second
 SHARING_MOVES = 4  # widening a job and spreading it over machines takes about this many moves
-# A job that cannot be widened wins no lost time back, and with less slack than this part of the wait for a machine, it
-# must claim nearly its fixed size anyway. So it does not begin to share until then.
-RIGID_SLACK = 0.06
-AMORTISED = 30.0  # a job with too little slack for those moves may share once it has run this many times their cost
+AMORTISED = (
+    30.0  # a job that sharing will speed up, but that lacks the slack for them, waits this many times their cost
+)
 # On uneven machines, a job may lodge on others' once its slack would last out the wait for one of its own, and until
 # only this part of that is left, beyond its margin.
 LODGING_SLACK = 0.3
@@ -58,7 +58,7 @@ class Adaptive:
 
     _trend: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)
     _recent: Rates = field(default_factory=lambda: Rates(QUICK_S), init=False)
-    _covered: Rates = field(default_factory=lambda: Rates(SMOOTH_S), init=False)  # while its claim covers its use
+    _covered: Rates = field(default_factory=lambda: Rates(RETREAT_S), init=False)  # while its claim covers its use
     _overheads: Overheads = field(default_factory=Overheads, init=False)
     _seen: Load | None = field(default=None, init=False)
     _latest: Recommendation | None = field(default=None, init=False)
@@ -114,17 +114,20 @@ class Adaptive:
             most = min(max(safe, needed * catching_up), MOST_CORES * fixed)
             return max(min(needed * pace, most), safe / fixed * least_workers(slack_s), 1e-3)
 
-        may_share, used = self._may_share(load, situation, slack_s), self._trend.used
+        used = self._trend.used
         self._fewest_machines = min(self._fewest_machines, load.machines)
         is_away = situation.is_uneven and load.machines > self._fewest_machines
         margin_s = MARGIN * situation.elapsed_s
         if situation.is_uneven and not is_away:
             # At home it lends only what stands idle. A lodger that slowed it would add as much to the bill as it saved.
             used = max(used, self._trend.used_s / self._trend.wall_s)
-        # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
-        may_grow = not lends or situation.now < self._whole_until
         self._overheads.measure(load, situation, self._mode, self._recent)
-        model = CostModel(load, situation, self._overheads, self._trend, may_share, may_grow)
+        model = CostModel(load, situation, self._overheads, self._trend)
+        risk_s = (situation.boot_s + RETREAT_S) * model.sharing_risk(has_failed=self._whole_until > -math.inf)
+        may_share = lends and self._may_share(load, situation, slack_s, risk_s)
+        # Whole cores beyond the fixed size are scattered over others' machines, and sharing soon makes them needless.
+        needs_speed = slack_s < 0 or (not self._claim and situation.asked > fixed)
+        model.allow(may_share, not lends or (needs_speed and risk_s > 0 and not may_share))
         leave_s = margin_s + LODGING_SLACK * wait_s
         has_slack = slack_s >= (leave_s if self._may_lodge else max(wait_s, leave_s + LODGING_SLACK * wait_s))
         self._may_lodge = situation.is_uneven and model.may_cross and has_slack
@@ -179,16 +182,26 @@ class Adaptive:
             if (situation.claim or 0.0) * self._recent.allowed_s > self._recent.used_s:
                 self._covered.add(before, load, situation.limits.stretch)
 
-    def _may_share(self, load: Load, situation: Situation, slack_s: float) -> bool:
-        """Whether the job may share cores. It may not for a while, if waits for cores have used up its slack."""
-        # Whole cores would be no faster than the ones that it has, so what it loses to slow machines does not count.
-        lost_s = self._covered.wall_s - self._covered.allowed_s * self._covered.slowness
-        if min(lost_s, self._covered.core_wait_s) <= max(slack_s, LEAST_LOSS_S):
+    def _may_share(self, load: Load, situation: Situation, slack_s: float, risk_s: float) -> bool:
+        """Whether the job can afford to share cores. `risk_s` is what it might lose before it had whole ones again.
+
+        It may not for a while, once its waits for cores would use up its slack in that time.
+        """
+        if self._claim is None:
+            cost_s = max(load.start_s, SHARING_MOVES * load.pause_s)  # between them, the moves restart most ranks
+            is_repaid = not risk_s and situation.elapsed_s >= AMORTISED * cost_s
             self._losing_since = situation.now
-        elif situation.now - self._losing_since >= SMOOTH_S / 2:  # one long wait is soon made up for
-            self._whole_until, self._covered = situation.now + DWELL_S, Rates(SMOOTH_S)
-        is_affordable = self._claim is not None or _can_afford_sharing(load, situation, slack_s)
-        return self.lend and situation.may_lend and is_affordable and situation.now >= self._whole_until
+            return (slack_s >= cost_s + risk_s or is_repaid) and situation.now >= self._whole_until
+        # Whole cores would be no faster than the ones that it has, so what it loses to slow machines does not count.
+        covered = self._covered
+        lost_s = max(min(covered.wall_s - covered.allowed_s * covered.slowness, covered.core_wait_s), 0.0)
+        ahead_s = lost_s / max(covered.wall_s, QUICK_S) * (situation.boot_s + RETREAT_S)
+        is_slight = not lost_s or lost_s - min(slack_s, 0.0) <= LEAST_LOSS_S
+        if ahead_s <= slack_s or (is_slight and not risk_s):
+            self._losing_since = situation.now
+        elif situation.now - self._losing_since >= QUICK_S:  # one long wait is soon made up for
+            self._whole_until, self._covered = situation.now + DWELL_S, Rates(RETREAT_S)
+        return situation.now >= self._whole_until
 
     def _sharing(self, load: Load, situation: Situation, workers: int, claim: float) -> Sharing:
         least = float(least_share(load, situation, workers))
@@ -196,14 +209,6 @@ class Adaptive:
         claim, spread = max(claim, least * workers), 1.0 if self._together else SPREAD
         place = serial_part, load.serial_machine, load.memory_bound
         return Sharing(claim, least, spread, *place, self._together, self._may_lodge)
-
-
-def _can_afford_sharing(load: Load, situation: Situation, slack_s: float) -> bool:
-    """Whether the job can pay for the moves that sharing begins with. Between them they restart most ranks."""
-    cost_s = max(load.start_s, SHARING_MOVES * load.pause_s)
-    if situation.limits.max_workers <= situation.limits.workers:
-        cost_s += RIGID_SLACK * (situation.boot_s + LEAD_S)
-    return slack_s >= cost_s or situation.elapsed_s >= AMORTISED * cost_s
 
 
 def _most_load(slack_s: float) -> float:

@@ -32,6 +32,8 @@ WORKER_WASTE = 0.005  # each worker adds a process and memory, besides its measu
 QUEUE_WASTE = 0.01  # idle cores that keep waits short, which grow as the load nears 1
 FILLER_GAIN = 0.06  # a job that is spread also fills cores that others leave idle
 LEAST_WAIT = 0.05  # of its allowed time, which even the most urgent job spends waiting for shared cores
+DEAR_SHARING = 1.4  # times its time on whole cores is what a job may take on shared ones, whatever was forecast
+OUTRUNS = 0.9  # a job that is forecast to take only this part of that time wins lost time back
 POLL_S, WAKE_S = 0.0002, 0.00002  # of each wait: the start is no use to other jobs, and the end comes late
 # A job is spread or grown only if crossing the network at each wait takes less than this part of its time. More workers
 # cannot make up for more: at each wait, the job also queues for a core on the fullest of its machines.
@@ -144,16 +146,14 @@ class Overheads:
 class CostModel:
     """The load and cost of every configuration, as arrays with a row for each mode and a column for each size."""
 
-    def __init__(
-        self, load: Load, situation: Situation, overheads: Overheads, trend: Rates, lend: bool, may_grow: bool
-    ):
-        """`lend` allows the shared modes, and `may_grow` more whole cores than the fixed size."""
+    def __init__(self, load: Load, situation: Situation, overheads: Overheads, trend: Rates) -> None:
         limits, work_s = situation.limits, trend.work_s
         self.workers = workers = np.frombuffer(load.curve.sizes, "<u2").astype(np.float64)
         shares = np.frombuffer(load.curve.shares, "<f4") * load.miss
         allowed_s = limits.stretch * max(load.serial_s + load.credit_s + work_s * load.fixed_share, 1e-9)
         computing = (load.serial_s + work_s * shares) / allowed_s
         self.least_load = float(computing.min())  # with all the cores that it could use
+        self._busy_part = trend.used / limits.workers  # the least load on as many cores as at fixed size
         present = Overhead(load.overhead_s, trend.unproductive, load.size, situation.now)
         tied_up = workers * least_share(load, situation, workers)
 
@@ -177,14 +177,26 @@ class CostModel:
         fits = (workers >= least) & (workers <= limits.max_workers)
         # Its rate of waits may hover round the limit, so a job that has grown keeps its size for twice as many.
         self.may_cross = may_cross = crossing_s <= MOST_CROSSING * allowed_s * (1 + (situation.asked > limits.workers))
-        most_whole = math.ceil(MOST_CORES * limits.workers) if may_grow and may_cross else limits.workers
-        most_spread = max(MOST_WIDTH * limits.workers, least) if lend and may_cross else 0
-        most = max(most_whole, least), most_spread, limits.workers * lend
+        most_whole = math.ceil(MOST_CORES * limits.workers) if may_cross else limits.workers
+        most_spread = max(MOST_WIDTH * limits.workers, least) if may_cross else 0
+        most = max(most_whole, least), most_spread, limits.workers
         self.possible = np.stack([fits & (workers <= size) for size in most])
         if situation.is_uneven:
             is_own_size = workers == workers[self.at(Configuration(max(limits.workers, least), Mode.WHOLE))[1]]
-            self.possible = np.stack([is_own_size & is_allowed for is_allowed in (True, False, lend)])
+            self.possible = np.stack([is_own_size & is_allowed for is_allowed in (True, False, True)])
+        self._is_grown = (workers > max(limits.workers, least)) & (not situation.is_uneven)
         self._fixed = self.at(Configuration(limits.workers, Mode.WHOLE))
+
+    def sharing_risk(self, has_failed: bool) -> float:
+        """The slack that the job would lose each second if sharing proved dear. None, if more workers outrun that."""
+        fixed, best = self.loads[self._fixed], np.where(self.possible, self.loads, np.inf)[Mode.SPREAD :].min()
+        outruns = max(best, self._busy_part) <= OUTRUNS * fixed and not has_failed
+        return 0.0 if outruns else max(1 - 1 / float(DEAR_SHARING * fixed), 0.0)
+
+    def allow(self, sharing: bool, growing: bool) -> None:
+        """Rules out the shared modes, or more whole cores than the fixed size."""
+        self.possible[Mode.SPREAD :] &= sharing
+        self.possible[Mode.WHOLE] &= growing | ~self._is_grown
 
     def at(self, config: Configuration) -> tuple[int, int]:
         """The row and column of a configuration."""
