@@ -1,6 +1,6 @@
 # `submit` only warned of a data file that the job reads and nobody names
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the author of [the first build's copy](../first-build-in-a-copy.md) (a model). A constructor that reads `table.txt` if it exists did so at `submit`, and took its default in every block. The job completed.
 
@@ -8,15 +8,19 @@ Status: partly fixed
 
 **Fix.** They are shipped, and listed. One that may be secret, by its name or its contents, or that would bring them over 1 GiB, refuses the submission until `--include` or `.ebbtideignore` names it.
 
-The first version shipped one file of six for a constructor that listed them and opened the first, and the job completed on that part, as an independent tester (a model) found. A part of a listed folder is now refused.
+The first version shipped one file of six for a constructor that listed them and opened the first, and the job completed on that part, as an independent tester (a model) found.
 A file that the build only seeks by name counts as read, since compiled code may open it unseen. One whose path it only resolves does not.
 
 **Cost.** A job that looks at a `.env` or a very large file which it does not need must now list that in `.ebbtideignore`.
 
 A module that the build only read was at first planned as code, so that its stale `BUNDLE` refused the job. It now goes as data.
 
-Another tester found that a build which listed six folders, and read a file in one, got only that one. It is now refused.
+**Listings.** Another tester found that a build which listed six folders, and read a file in one, got only that one, and that files which a build only lists were not shipped at all.
+The copy now notes what each listing gives the job: a pattern's matches, or else all of the folder's names. If any of that is not shipped, the job is built again without it.
+If its attributes or the user's globals then differ, or if the build has read a part of it, all of it is shipped, with the limits above. Folders go whole.
 
-**Left.** Files that a build only lists are neither shipped nor named, since a listing does not show which of them are wanted. See `tests/known_issues/test_absolute_paths_at_submission.py`.
+Shipping whatever is listed was rejected: a constructor that filters `os.listdir()` for files that `--include` names would ship, or be refused for, all of its neighbours.
+
+Such a job is built twice at `submit`. One whose variables differ in every build, or cannot be read, counts as needing what it lists. A listing whose effect is in no variable, like one that only a hook makes, still needs `--include`.
 
 **Test.** `tests/job/test_first_build.py`.

@@ -256,9 +256,7 @@ def test_a_hidden_file_of_a_named_folder_is_no_secret_for_a_number_or_a_switch(p
 def test_a_part_of_a_folder_that_the_build_lists_is_not_shipped_for_the_whole(project):
     top = "names = sorted(glob.glob('data/*')); open(names[0]).read()"
     write(project, {"data/a": "", "data/b": "", "job.py": JOB.format(IMPORTS + top)})
-    with pytest.raises(JobError, match="reads data/a, which is one of several"):
-        first_build.build("job.py:Solver", [], {})
-    assert project / "data/b" in first_build.build("job.py:Solver", ["data"], {})[0].files
+    assert project / "data/b" in first_build.build("job.py:Solver", [], {})[0].files
 
 
 def test_a_file_that_python_finds_and_other_code_reads_is_shipped(tmp_path, project):
@@ -285,10 +283,54 @@ def test_a_secret_above_the_jobs_folder_gets_advice_that_can_be_followed(project
         first_build.build("job.py:Solver", [], {})
 
 
-def test_a_build_that_lists_folders_gets_all_of_their_files_or_is_refused(project):
+def test_a_build_that_lists_folders_gets_all_of_their_files(project):
     write(project, {f"cases/{number}/p": "10" for number in range(3)})
     write(project, {"job.py": JOB.format(IMPORTS + "open(f'cases/{min(os.listdir(\"cases\"))}/p').close()")})
-    with pytest.raises(JobError, match="reads cases/0/p, which is one of several"):
-        first_build.build("job.py:Solver", [], {})
+    assert {*project.glob("cases/*/p")} < {*first_build.build("job.py:Solver", [], {})[0].files}
     write(project, {"job.py": JOB.format(IMPORTS + "import glob; glob.glob('cases/*/p')")})
     assert {*project.glob("cases/*/p")} < {*first_build.build("job.py:Solver", [], {})[0].files}
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "glob.glob('cases/*.dat')",
+        "glob.glob('*.dat', root_dir='cases')",
+        "pathlib.Path(__file__).parent.rglob('*.dat')",
+        "(name for name in os.listdir('cases'))",
+        "(name for _, _, names in os.walk('cases') for name in names)",
+        "(f'{os.path.basename(folder)}.dat' for folder in glob.glob('runs/*'))",
+    ],
+)
+def test_blocks_find_the_files_that_the_build_has_only_listed(tmp_path, project, names):
+    top = f"NAMES = sorted(map(os.path.basename, {names}))\ndef value(): return NAMES, os.path.exists('other')"
+    write(project, dict.fromkeys(["cases/a.dat", "cases/b.dat", "runs/a/x", "runs/b/x", "other"], "10"))
+    write(project, {"job.py": JOB.format(IMPORTS + top)})
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver")) == (["a.dat", "b.dat"], False)
+
+
+@pytest.mark.parametrize(
+    "top",
+    [
+        "HERE = pathlib.Path(__file__).parent; NAMES = sorted(one for one in HERE.iterdir() if one.suffix == '.dat')",
+        "for old in glob.glob('out/*'): os.remove(old)",
+        "print(os.listdir('out') if os.path.isdir('out') else 'nothing', 'will be overwritten')",
+        "import time; NAMES, NOW = glob.glob('*.dat'), time.time()",
+    ],
+)
+def test_a_listing_that_does_not_shape_the_job_ships_nothing(project, top):
+    write(project, {"a.dat": "", "out/old": "", "token.txt": "", "job.py": JOB.format(IMPORTS + top)})
+    assert first_build.build("job.py:Solver", ["*.dat"], {})[0].files == [project / "a.dat", project / "job.py"]
+
+
+def test_a_listed_file_that_is_large_or_may_be_secret_must_be_named_or_ignored(project):
+    write(project, dict.fromkeys([".git/HEAD", ".env", "venv/pyvenv.cfg", "big", "token.txt", "a"], "1"))
+    write(project, {"job.py": JOB.format(IMPORTS + "NAMES = os.listdir()")})
+    os.truncate("big", 2 << 30)
+    for name, why in ("big", "is large"), ("token.txt", "may be secret"):
+        with pytest.raises(JobError, match=f"lists {name}, which {why}"):
+            first_build.build("job.py:Solver", [], {})
+        with open(".ebbtideignore", "a") as ignored:
+            print(name, file=ignored)
+    shipped = first_build.build("job.py:Solver", [], {})[0].files
+    assert {file.name for file in shipped} - {".ebbtideignore"} == {"a", "job.py"}

@@ -1,13 +1,11 @@
 """See journal/bugs/absolute-paths-escape-the-shipped-copy.md."""
 
 import io
-from contextlib import suppress
 
 import pytest
 
-from ebbtide import JobError
 from ebbtide.client.submission import JobConfig, prepare
-from ebbtide.job.loading import first_build, shipping
+from ebbtide.job.loading import shipping
 from ebbtide.rank.local import LocalRanks
 from tests.job.test_projects import JOB
 from tests.job.test_shipping import write
@@ -32,11 +30,3 @@ def test_a_package_from_pythonpath_reads_its_data_as_it_was_submitted(tmp_path, 
         ranks.ends[0].start(submission.spec, f"{tmp_path}/worker")
         ranks.setup()
         assert ranks.finish(0).result == "old"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listing does not show which files are wanted")
-def test_files_that_a_build_only_lists_are_shipped_or_named(tmp_path):
-    job = JOB.format("import glob; glob.glob('cases/*.dat')")
-    write(tmp_path, {"cases/a.dat": "10", "job.py": job})
-    with suppress(JobError):
-        assert tmp_path / "cases/a.dat" in first_build.build(f"{tmp_path}/job.py:Solver", [], {})[0].files

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
+from itertools import chain, filterfalse
 from pathlib import Path
 from typing import Any
 
@@ -20,14 +21,15 @@ from msgspec import Struct, structs
 from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.userfiles import exiting_on_termination
-from ebbtide.job.api import JobError
+from ebbtide.job.api import Job, JobError
+from ebbtide.job.fingerprints import fingerprint, is_own, public_globals
 from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
 from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile, holds_secret
 from ebbtide.job.loading.program import MAIN_NAMES
-from ebbtide.job.loading.project import ON_SECRETS, Plan, SeenImports, check_bundles, is_personal, plan
+from ebbtide.job.loading.project import ON_SECRETS, Plan, SeenImports, check_bundles, files_in, is_personal, plan
 from ebbtide.job.loading.trial_copy import TrialCopy
 from ebbtide.job.loading.trial_program import TrialProgram
-from ebbtide.job.loading.whole_folder import MOST_BYTES
+from ebbtide.job.loading.whole_folder import MOST_BYTES, MOST_FILES
 from ebbtide.job.process import fresh
 
 
@@ -42,6 +44,7 @@ class BuildReport(Struct, frozen=True):
     looked_at: set[Path]  # as in `TrialCopy`
     read: set[Path]
     listed: set[Path]
+    variables: bytes | None  # a hash of the job and of the user's globals, if a listing may have shaped them
 
 
 def build(
@@ -55,26 +58,25 @@ def build(
 ) -> tuple[Plan, BuildReport]:
     """Returns the files to ship, those that only the build revealed included. See `Program.build` for the rest."""
     include = list(include)
-    attempt = partial(_build_in_copy, dict(params), set(optional), {**variables, **python_path(variables)}, python)
-    built = attempt(planning(plan, target, include), sees_all=True)
-    chosen = planning(plan, target, include, built.seen)
-    if data := _unnamed_data(chosen, built):
-        built.seen.data.extend(map(str, data))
+    with exiting_on_termination(), ExitStack() as cleanup:
+        folder = Path(tempfile.mkdtemp(prefix="ebbtide-build-")).resolve()
+        cleanup.callback(remove_tree, folder)
+        variables = {**variables, **python_path(variables)}
+        attempt = partial(_build_in_copy, folder, dict(params), set(optional), variables, python)
+        built = attempt(planning(plan, target, include), sees_all=True)
         chosen = planning(plan, target, include, built.seen)
-    check_bundles(chosen, built.seen)
-    unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
-    if found := unshipped & {Path(one.path).resolve() for one in built.inputs}:
-        advice = (
-            f"the job looks for the files of its inputs, such as {min(found)}, and a block's directory lacks those. "
-            "Name them in the code or in a parameter, and do not test whether they exist"
-        )
-        try:
-            again = attempt(chosen, sees_all=False)
-        except JobError as error:
-            raise JobError(f"{advice}. Without them, {error}") from None
-        if _outline(again) != _outline(built):
-            raise JobError(advice)
-    chosen.remark("These files are shipped too, since the build has read them", data)
+        if data := _unnamed_data(chosen, built, listed=set()):
+            built.seen.data.extend(map(str, data))
+            chosen = planning(plan, target, include, built.seen)
+        if _needs_what_it_lists(chosen, built, attempt):
+            data += _unnamed_data(chosen, built, built.listed)
+            built.seen.data[:] = map(str, data)
+            chosen = planning(plan, target, include, built.seen)
+        check_bundles(chosen, built.seen)
+        _check_inputs(chosen, built, attempt)
+        if any(Path(one.path).is_relative_to(folder) for one in built.inputs):  # which have yet to be uploaded
+            atexit.register(cleanup.pop_all().close)
+    chosen.remark("These files are shipped too, since the build has read or listed them", data)
     chosen.remark("The build has read files that the blocks will lack", built.read.difference(chosen.files))
     chosen.remark("These hidden files are not shipped, unless --include names them", chosen.hidden)
     chosen.remark(ON_SECRETS, chosen.withheld)
@@ -87,53 +89,93 @@ def python_path(variables: Mapping[str, str]) -> dict[str, str]:
     return {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, value.split(os.pathsep)))} if value else {}
 
 
+def _check_inputs(chosen: Plan, built: BuildReport, attempt: Callable[..., BuildReport]) -> None:
+    unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
+    if found := unshipped & {Path(one.path).resolve() for one in built.inputs}:
+        advice = (
+            f"the job looks for the files of its inputs, such as {min(found)}, and a block's directory lacks those. "
+            "Name them in the code or in a parameter, and do not test whether they exist"
+        )
+        try:
+            again = attempt(chosen, sees_all=False)
+        except JobError as error:
+            raise JobError(f"{advice}. Without them, {error}") from None
+        if _outline(again) != _outline(built):
+            raise JobError(advice)
+
+
 def _outline(built: BuildReport) -> tuple[int, set[tuple[tuple[str, ...], str | None]]]:
     return built.blocks, {(one.names, one.dataset) for one in built.inputs}
 
 
-def _unnamed_data(chosen: Plan, built: BuildReport) -> list[Path]:
-    """The further files that the build has read. Each block builds the job again, and might silently do without."""
+def _needs_what_it_lists(chosen: Plan, built: BuildReport, attempt: Callable[..., BuildReport]) -> bool:
+    """Whether the build has read any of that, or gives another job with only the files that blocks would have."""
+    if not built.listed.difference(*((path, *path.parents) for path in chosen.files)):
+        return False
+    if any(built.listed.intersection((path, *path.parents)) for path in map(Path, built.seen.data)):
+        return True
+    try:
+        return not built.variables or attempt(chosen, sees_all=False).variables != built.variables
+    except JobError:
+        return True
+
+
+def _unnamed_data(chosen: Plan, built: BuildReport, listed: set[Path]) -> list[Path]:
+    """The further files that the build has read, and those in `listed`. Blocks might silently do without them."""
     home, inputs, room = chosen.file.parent, {Path(one.path).resolve() for one in built.inputs}, MOST_BYTES
-    data, private = [], ClusterFiles(home)
-    unread = built.looked_at.difference(built.read, chosen.files)
-    partly_read = built.listed & {folder for path in unread for folder in path.parents}
-    used = {folder for path in built.read.union(chosen.files) for folder in (path, *path.parents)}
-    has_unused_folders = {one for one in built.listed if set(filter(Path.is_dir, one.glob("[!._]*"))) - used}
-    for path in sorted(built.read.difference(chosen.files)):
-        if (real := path.resolve()) in inputs or "__pycache__" in path.parts or not path.is_file():
+    data, private, ignore_file = list[Path](), ClusterFiles(home), IgnoreFile(home)
+
+    def is_ignored(path: Path) -> bool:
+        name = Path(os.path.relpath(path, home))
+        return any(ignore_file.ignores(one.parts, (home / one).is_dir()) for one in (name, *name.parents[:-1]))
+
+    left = {one for one in listed if (one.name[0] == "." and is_personal(one)) or os.path.exists(one / "pyvenv.cfg")}
+    below = (path for one in sorted(listed - left) if not is_ignored(one) for path in files_in(one, private, set()))
+    read, known = built.read.difference(chosen.files), {*chosen.files, *chosen.withheld}
+    for path in chain(filter(Path.is_file, sorted(read)), filterfalse(is_ignored, below)):
+        is_read = path in read
+        if (real := path.resolve()) in inputs or "__pycache__" in path.parts or (path in known and not is_read):
             continue
+        known.add(path)
         name, size = Path(os.path.relpath(path, home)), path.stat().st_size
         is_secret = path in private or not CREDENTIALS.isdisjoint(real.parts)
         is_secret |= is_personal(path) or holds_secret(path, [".env"])  # whatever its name, it may have settings
-        why = "may be secret" if is_secret else "is large" if size > room else "is one of several that it lists"
-        is_one_of_several = partly_read.intersection(path.parents) or has_unused_folders.intersection(path.parents[1:])
-        if size <= room and not (is_secret or is_one_of_several):
+        if size <= room and len(data) < MOST_FILES and not is_secret:
             data.append(path)
             room -= size
-        elif not any(IgnoreFile(home).ignores(one.parts, one != name) for one in (name, *name.parents[:-1])):
+        elif not is_ignored(path):
+            why = "may be secret" if is_secret else "is large" if size > room else "is one of very many"
             first = "Move it into the job's folder, and name" if ".." in name.parts else "Name"
             raise JobError(
-                f"building the job reads {name}, which {why}, and so is not shipped unasked. "
+                f"building the job {'reads' if is_read else 'lists'} {name}, which {why}, so is not shipped unasked. "
                 f"{first} what the blocks need with --include or, if they can do without it, list it in {IGNORE_FILE}"
             )
     return data
 
 
 def _build_in_copy(
-    params: dict[str, Any], optional: set[str], variables: Mapping[str, str], python: str, chosen: Plan, sees_all: bool
+    folder: Path,
+    params: dict[str, Any],
+    optional: set[str],
+    variables: Mapping[str, str],
+    python: str,
+    chosen: Plan,
+    sees_all: bool,
 ) -> BuildReport:
-    with exiting_on_termination(), ExitStack() as cleanup:
-        top = Path(tempfile.mkdtemp(prefix="ebbtide-build-")).resolve()
-        cleanup.callback(remove_tree, top)
+    """Every build runs at one path, since the job's variables may hold it. The first one's files are kept."""
+    top, first = folder / "copy", folder / "first"
+    with ExitStack() as cleanup:
+        if not sees_all:
+            top.rename(first)
+            cleanup.callback(first.rename, top)
+            cleanup.callback(remove_tree, top)
+        top.mkdir()
         root = TrialCopy(top).place_of(chosen.root)
         try:
-            built = fresh.call(partial(_build_here, top, chosen, params, optional, sees_all), root, variables, python)
+            return fresh.call(partial(_build_here, top, chosen, params, optional, sees_all), root, variables, python)
         except JobError as error:
             error.args = (str(error).replace(str(top), ""),)
             raise
-        if any(Path(one.path).is_relative_to(top) for one in built.inputs):  # which have yet to be uploaded
-            atexit.register(cleanup.pop_all().close)
-    return built
 
 
 def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[str], sees_all: bool) -> BuildReport:
@@ -154,8 +196,17 @@ def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[s
     loaded = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before}
     seen = structs.replace(program.seen, installed=sorted(loaded.difference(program.seen.modules, MAIN_NAMES)))
     state_only = job.state_only is True
-    uses = copy.looked_at, copy.read | copy.found_by_name(), copy.listed
+    read, listed = copy.read | copy.found_by_name(), copy.found_by_listing()
+    with copy.unwatched():
+        uses = copy.looked_at, read, listed, _hash_variables(job) if listed or not sees_all else None
     return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, *uses)
+
+
+def _hash_variables(job: Job) -> bytes | None:
+    """None if any of them cannot be read."""
+    own = {name: public_globals(module) for name, module in sorted(sys.modules.items()) if is_own(module)}
+    found = fingerprint([job, own])
+    return found.digest if found.is_whole else None
 
 
 class _Inputs:

@@ -237,7 +237,7 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
     def named(patterns: Iterable[str], file: Path) -> list[Path]:
         matches = [(one, path) for one in patterns for path in _match(one, [main.parent, file.parent], home, private)]
         spelt.update(match for one, match in matches if match.name == Path(one).name)
-        return [path for _, match in matches for path in _files(match, private, hidden, is_top=match == home)]
+        return [path for _, match in matches for path in files_in(match, private, hidden, is_top=match == home)]
 
     wanted = [main, *map(Path, seen.files), *named(patterns, main)]
     matched = set()
@@ -259,7 +259,7 @@ def gather(main: Path, package_root: Path | None, patterns: list[str], seen: See
             found = {folder: path for folder in places if (path := find_module(top, [folder]))}
             wanted += found.values()
             sources |= found.keys()
-        files, wanted, modules = {file for path in wanted for file in _files(path, private)} - chosen, [], []
+        files, wanted, modules = {file for path in wanted for file in files_in(path, private)} - chosen, [], []
         chosen |= files
         for file in files:
             try:
@@ -301,7 +301,9 @@ def _match(pattern: str, folders: Sequence[Path], home: Path, private: ClusterFi
     raise JobError(f"cannot ship {pattern}: nothing in {folders[0]} matches it")
 
 
-def _files(path: Path, private: ClusterFiles, hidden: set[Path] | None = None, is_top: bool = False) -> Iterator[Path]:
+def files_in(
+    path: Path, private: ClusterFiles, hidden: set[Path] | None = None, is_top: bool = False
+) -> Iterator[Path]:
     """The file itself, or the files and empty folders in a folder, less caches and a cluster's files.
 
     A package goes without its hidden files. A folder that was named has them, but for those that are put in `hidden`:
@@ -320,7 +322,7 @@ def _files(path: Path, private: ClusterFiles, hidden: set[Path] | None = None, i
         if len(left_out) == len(children):
             yield path
         for child in (child for child in children if child not in left_out):
-            yield from _files(child, private, hidden)
+            yield from files_in(child, private, hidden)
 
 
 def is_personal(path: Path) -> bool:

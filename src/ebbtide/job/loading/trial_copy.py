@@ -1,6 +1,7 @@
 """The copy of the user's files in which a job is first built, so that its code changes none of the originals."""
 
 import functools
+import glob
 import os
 import shutil
 import stat
@@ -32,7 +33,8 @@ class TrialCopy:
         self.top, self._copies = top, copies  # as in `Plan`
         self.looked_at: set[Path] = set()  # originals that the job has found without their being shipped
         self.read: set[Path] = set()  # those of them that it has opened
-        self.listed: set[Path] = set()  # folders
+        self._listed: set[Path] = set()  # the names that its listings and patterns have given it
+        self._folders_read: set[Path] = set()
         self._sought: set[Path] = set()
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
         self._hollow: set[Path] = set()
@@ -68,8 +70,14 @@ class TrialCopy:
     def found_by_name(self) -> set[Path]:
         """The files that the job has sought and left as they were. Compiled code may have read them unseen."""
         unshipped = self._sought & self.looked_at
-        sought = {str(self.place_of(one)): one for one in unshipped if one.parent not in self.listed}
+        sought = {str(self.place_of(one)): one for one in unshipped if one.parent not in self._folders_read}
         return {one for place, one in sought.items() if os.path.isfile(place) and not self.was_written(place)}
+
+    def found_by_listing(self) -> set[Path]:
+        """The files and folders that listings have shown the job, and that it has neither removed nor written."""
+        with self.unwatched():
+            left = {one for one in self._listed if one.exists() and self.place_of(one).exists()}
+            return {one for one in left if not self.was_written(str(self.place_of(one)))}
 
     @contextmanager
     def unwatched(self) -> Iterator[bool]:
@@ -87,6 +95,22 @@ class TrialCopy:
         os.register_at_fork(after_in_child=self._forget_threads)
         for name in "stat", "lstat", "access":  # which raise no audit event
             setattr(os, name, self._watched(getattr(os, name)))
+        for owner, name in (glob, "iglob"), (Path, "glob"), (Path, "rglob"):
+            setattr(owner, name, self._matching(getattr(owner, name)))
+
+    def _matching(self, search: Callable[..., Iterator[Any]]) -> Callable[..., Iterator[Any]]:
+        """A pattern shows the job only its matches, and not all of the folders that it reads."""
+
+        @functools.wraps(search)
+        def matches(*arguments: Any, **options: Any) -> Iterator[Any]:
+            with self._lock:
+                before = set(self._listed)
+                found, root = list(search(*arguments, **options)), os.fsdecode(options.get("root_dir") or "")
+                originals = (self._look_for(Path(root, os.fsdecode(one)), 0) for one in found)
+                self._listed = before.union(filter(None, originals))
+            yield from found
+
+        return matches
 
     def _forget_threads(self) -> None:
         self._lock, self._is_busy = threading.RLock(), False
@@ -117,9 +141,10 @@ class TrialCopy:
 
     def _list(self, path: Any) -> None:
         if folder := self._look_for(path, 0):
-            self.listed.add(folder)
+            self._folders_read.add(folder)
             with self.unwatched(), suppress(OSError):
                 for original in folder.iterdir():
+                    self._listed.add(original)
                     with suppress(OSError):
                         self._show(original, is_shipped=False)
 
