@@ -1,12 +1,15 @@
-# A test of `--max-time` raced the job's start
+# A limit in a program's first round dropped its files and output
 
 Status: fixed
 
-**Found by** one failure of `test_a_limit_ends_the_command_with_what_is_saved`, whose output was not kept.
+**Found by** one failure of `test_a_limit_ends_the_command_with_what_is_saved`, on a busy host.
 
-**Cause.** A job's time includes its start, and the test gave it 3 s in which to print. On a busy host the start took over 1 s: limits of up to 1 s gave "nothing is saved" in 12 runs of 12, and 1.5 s or 2 s in none of 6.
-The test itself passed 148 times there, so that this caused its one failure is likely, and not proved.
+**How it showed.** With `--max-time` of 0.1 to 0.8 s, a program that writes a file at once ended with "nothing is saved", and no output. A slow start does the same to a longer limit.
 
-**Fix.** The test lowers the limit to 3 s once the program has printed. Its checks are unchanged.
+**Cause.** A job that had reported no iteration counted as having nothing to save, unless it was a program that was being cancelled. The test was at first blamed, and changed to lower the limit later.
 
-**Test.** `tests/programs/test_run.py`.
+**Fix.** A limit waits for a program's first round as a cancel does, for up to 5 s. The test is as it first was.
+
+**Cost.** Such a program runs for a round or two beyond its limit.
+
+**Test.** `tests/control/test_limit_at_the_start.py` and `tests/programs/test_run.py`.

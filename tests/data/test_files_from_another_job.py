@@ -15,8 +15,7 @@ class Keeper(ebbtide.Job):
     blocks = 2
     def __init__(self, steps): self.steps = steps
     def cache(self, block):
-        (draft := Path(f"deck-{block.index}")).write_text(str(self.steps))
-        draft.replace("deck")  # in shared mode the other block may be reading it already
+        Path("deck").write_text(str(self.steps))
         os.makedirs(own := Path(str(block.index)), exist_ok=True)
         database = sqlite3.connect(own / "db", isolation_level=None)
         database.executescript("pragma journal_mode=wal; pragma synchronous=off; create table if not exists rows(i)")
@@ -74,3 +73,25 @@ def test_a_folder_that_one_block_made_is_on_every_worker_of_a_job_that_starts_fr
     first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=1).id, 100)
     second = client.submit(target, workers=2, policy="fixed", from_job=first.id, keep_iterating=True)
     assert client.wait(second.id, 100).state == "completed"
+
+
+SLOW_CACHE = """
+import time, ebbtide
+class Job(ebbtide.Job):
+    blocks = 2
+    def cache(self, block):
+        time.sleep(block.index)
+        return time.time()
+    def setup(self, block): return {}
+    def step(self, block, state):
+        state["began"] = time.time()
+        return True
+    def result(self, block, state): return min(block.allgather(state["began"])) - max(block.allgather(block.cache))
+"""
+
+
+def test_no_step_begins_before_every_cache_is_built_as_after_setup(client, tmp_path):
+    (tmp_path / "job.py").write_text(SLOW_CACHE)
+    first = client.wait(client.submit(target := f"{tmp_path}/job.py:Job", workers=2).id, 100).id
+    second = client.wait(client.submit(target, workers=2, from_job=first, keep_iterating=True).id, 100).id
+    assert client.result(first) > 0 and client.result(second) > 0

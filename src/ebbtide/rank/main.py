@@ -188,6 +188,7 @@ class Rank:
         if refusal := saved.apply(self._job, self._block):
             self._stop(refusal)
         self._state = values.loads_apart(saved.state)
+        self._block._wire.comm.Barrier()  # as at the end of `setup`, so no step meets a file that a cache is writing
         return self._hook.end()
 
     def _step(self, order: messages.Step) -> Finished:

@@ -98,8 +98,8 @@ class Stopping:
         if progress.awaits_copy:
             return False
         # The step under way is unsaved too, and reports trail the job. But only a short step is worth a wait.
-        # A program may have written files before its first report, and Ctrl-C in `ebbtide run` should keep them.
-        may_have_files = progress.is_program and record.stop_cause == "cancel"
+        # A program may have written files before its first report, and `ebbtide run` should bring them back.
+        may_have_files = progress.is_program and record.stop_cause in ("cancel", "limit")
         may_end_a_step = (record.iteration > 0 or may_have_files) and is_soon
         has_begun = record.term_began_at is not None or (may_have_files and is_soon)
         has_unsaved = record.iteration > progress.saved_iteration or (may_end_a_step and not progress.is_finishing)
