@@ -77,11 +77,16 @@ def test_a_manifest_stays_small_and_a_follower_reads_only_what_is_new():
 
 
 @pytest.mark.parametrize(("offset", "again"), [(0, b"1\n2\n3\n4\n"), (7, b"\n3\n4\n")])
-def test_saved_lines_come_once_and_whole_though_the_job_goes_back_and_prints_them_shorter(offset, again):
+@pytest.mark.parametrize("has_seen_each_checkpoint", [True, False])
+def test_saved_lines_come_once_and_whole_though_the_job_goes_back_and_prints_them_shorter(
+    offset, again, has_seen_each_checkpoint
+):
     splicer, lines = Splicer(never_repeats=True), []
-    for printout in printed(0, b"1 abc\n2"), printed(7, b" def\n3 g"), printed(offset, again, attempt=2):
-        lines += splicer.saved(printout)
-        splicer.saved_by(printout.attempt)
+    records = [printed(0, b"1 abc\n2"), printed(7, b" def\n3 g"), printed(offset, again, attempt=2)]
+    for printout in records:
+        lines += splicer.saved(printout, lambda: [one for one in records if one.attempt == 2 or one.end <= offset])
+        if has_seen_each_checkpoint:
+            splicer.saved_by(printout.attempt)
     assert "".join(line.text for line in lines if line.rank is not None) == "1 abc\n2 def\n3\n4\n"
     assert sum("gone back" in line.text for line in lines) == 1
 

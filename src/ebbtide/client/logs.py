@@ -137,7 +137,7 @@ class LogReader:
                 self._losses.append(f"a part of the job's output: {found}")
                 yield remark(f"some saved output is lost: {found}", self._splicer.last_at)
             else:
-                yield from self._splicer.saved(found)
+                yield from self._splicer.saved(found, lambda: read_printed(reader, stored.shelves))
         self._shelves = stored.shelves
         self._splicer.saved_by(stored.ref.term if stored.ref else 0)
         # A later attempt deletes these pieces, so their loss is no damage.

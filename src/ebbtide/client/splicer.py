@@ -1,7 +1,7 @@
 """Joins a job's saved and unsaved output by their offsets, so that no byte repeats or goes missing without a remark."""
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec import structs
 
@@ -11,11 +11,9 @@ from ebbtide.protocol.api import LogLine
 GAP_S = 30.0  # live output waits behind a gap for a checkpoint to fill that. After this long, the reader is told
 HELD_BYTES = 8 << 20  # if more than this waits, it is left for that checkpoint to bring too
 LINE_BYTES = 1 << 20  # a longer line is passed on in parts
-_MARKS = 16  # more than a job keeps of checkpoints
 _RECORD_BYTES = 256  # what a held record counts for, beside its data
 
 _Stream = tuple[int, int]  # a rank, and its standard output or error
-_Mark = dict[_Stream, tuple[int, int, Printout | None]]  # at a checkpoint: the offset, the lines, and half a line
 
 
 def remark(text: str, at: float) -> LogLine:
@@ -32,7 +30,7 @@ class Splicer:
         self._went_back_in = 0  # the last attempt that began before what had been saved
         self._lines = Counter[_Stream]()  # that are saved
         self._lines_to_skip = Counter[_Stream]()  # which were passed on before the job gave up their checkpoint
-        self._marks: deque[_Mark] = deque(maxlen=_MARKS)
+        self._before: dict[int, Splicer] = {}  # by an attempt that went back: the saved output from which it began
         self.last_at = 0.0  # of the last output that it passed on
         self.is_over = True  # otherwise a later checkpoint fills the gaps in unsaved output
         self.can_save = True  # otherwise a gap is waited for only for `GAP_S`
@@ -46,13 +44,16 @@ class Splicer:
         self._gaps: dict[tuple[_Stream, int], float] = {}  # by where each begins: since when it has held output back
         self._has_told_of_wait = False
 
-    def saved(self, printout: Printout) -> Iterator[LogLine]:
-        """Takes the next saved record. Call `forget_copy` first, since the copy may be of another history."""
+    def saved(self, printout: Printout, history: Callable[[], Iterable[object]] = tuple) -> Iterator[LogLine]:
+        """Takes the next saved record. Call `forget_copy` first, since the copy may be of another history.
+
+        `history` reads all the records of the same checkpoint again, from the job's start.
+        """
         stream = _stream(printout)
         if printout.attempt > self._saved_by[stream]:
             self._saved_by[stream] = printout.attempt
             if printout.offset < self._saved[stream]:
-                yield from self._go_back(printout)
+                yield from self._go_back(printout, history)
         elif printout.attempt < self._saved_by[stream] or printout.end <= self._saved[stream]:
             return  # it was read before
         if (missing := printout.offset - max(self._saved[stream], self._shown[stream])) > 0:
@@ -73,9 +74,6 @@ class Splicer:
         """All that earlier attempts left unsaved has been rolled back."""
         self._newest_attempt = max(self._newest_attempt, attempt)
         self.hold([])
-        mark = {stream: (end, self._lines[stream], self._unfinished.get(stream)) for stream, end in self._saved.items()}
-        if mark not in self._marks:
-            self._marks.append(mark)
 
     def hold(self, unsaved: list[Printout]) -> None:
         """Takes output that may not be saved, in any order."""
@@ -110,21 +108,23 @@ class Splicer:
         yield from map(LogLine.of, in_order(self._unfinished.values()))
         self._unfinished.clear()
 
-    def _go_back(self, printout: Printout) -> Iterator[LogLine]:
+    def _go_back(self, printout: Printout, history: Callable[[], Iterable[object]]) -> Iterator[LogLine]:
         """The job has given up saved work. Its lines may now have other lengths, so they are counted, not its bytes."""
         stream = _stream(printout)
         if self._went_back_in < printout.attempt:
             self._went_back_in = printout.attempt
             outcome = "as many lines as it had printed since are left out" if self._never_repeats else "prints again"
             yield remark(f"the job has gone back beyond its last checkpoint, and {outcome}", printout.at)
-        marked = (mark[stream] for mark in self._marks if stream in mark and mark[stream][0] == printout.offset)
-        _, lines, unfinished = next(marked, (0, self._lines[stream] if printout.offset else 0, None))
         self._unfinished.pop(stream, None)
-        if self._never_repeats:
-            self._lines_to_skip[stream] += self._lines[stream] - lines
-            self._unfinished |= {stream: unfinished} if unfinished else {}
         self._saved[stream] = self._shown[stream] = printout.offset
-        self._lines[stream] = lines
+        if self._never_repeats:
+            if not (kept := self._before.get(printout.attempt)):
+                kept = self._before[printout.attempt] = Splicer()
+                earlier = (one for one in history() if isinstance(one, Printout) and one.attempt < printout.attempt)
+                deque((line for one in earlier for line in kept.saved(one)), maxlen=0)
+            self._lines_to_skip[stream] += self._lines[stream] - kept._lines[stream]
+            self._unfinished |= {stream: kept._unfinished[stream]} if stream in kept._unfinished else {}
+            self._lines[stream] = kept._lines[stream]
 
     def _follow_attempt(self, printout: Printout) -> Iterator[LogLine]:
         if printout.attempt > self._attempt:
