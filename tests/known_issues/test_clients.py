@@ -1,14 +1,10 @@
 """Known issues of `logs`, `check` and repeated submissions."""
 
-from contextlib import nullcontext
-from types import SimpleNamespace
-
 import pytest
 
 from ebbtide.client.splicer import Splicer
 from ebbtide.control.core.requests.refusals import DifferentJobError
 from ebbtide.job.spec import JobSpec, Limits, Program
-from ebbtide.local import check
 from tests.control.test_logs import LINES, STDOUT, LogChunk, Printout
 from tests.control.world import World
 from tests.known_issues.shown import Shown, expect
@@ -34,13 +30,3 @@ def test_a_program_that_was_submitted_before_bundles_had_real_paths_can_be_repea
 
     world = World()
     assert submit("") == submit("home/case")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="each line is compared by itself")
-def test_check_passes_a_program_whose_time_happens_to_agree_in_two_undisturbed_runs(monkeypatch):
-    runs = [{"line 1": f"Time = {a} s", "line 2": f"Time = {b} s"} for a, b in ((1, 2), (3, 5), (1, 3))]
-    acts = SimpleNamespace(error=None, moves=1, checkpoints=1, rollbacks=1, refusals=[])
-    monkeypatch.setattr(check, "run_locally", lambda *_: nullcontext(SimpleNamespace(summary=acts)))
-    monkeypatch.setattr(check, "_facts", lambda _: runs.pop(0) | {"the exit status": "0"})
-    report = check._compare_runs(Program(["solver"]), "", 2, {}, print)
-    expect(report.ok, report.summary)

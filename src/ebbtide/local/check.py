@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import tempfile
 import time
 from collections.abc import Callable
@@ -19,10 +20,12 @@ from ebbtide.local.run import LocalRun, run_locally
 HOSTS = 2
 DISTURBANCES = 20  # that would fit into an undisturbed run
 LEAST_GAP_S = 0.1
+REPEATS = 3  # of the undisturbed run, at most; a coarse time may agree in two
 SHOWN, SHOWN_CHARS = 5, 200  # differences, and the characters of each side
 
 _Facts = dict[str, str]  # all that a run has given, by where it was found
 _STATUS = "the exit status"
+_NUMBER = re.compile(r"( *-?\d[\d.]*(?:[eE][-+]?\d+)?)")
 
 
 class Report(Struct, frozen=True):
@@ -64,8 +67,13 @@ def _compare_runs(
     acts, seen = run("disturbed", Disturbance(max((time.monotonic() - began) / DISTURBANCES, LEAST_GAP_S)))
     if acts.error:
         return _report(acts, [f"it failed: {acts.error}"], [], right)
-    differing = _differing(right, seen)
-    varying = set(_differing(right, run("undisturbed again")[1])) if differing else set()
+    differing, varying, varying_numbers = _differing(right, seen), set[str](), set[object]()
+    for _ in range(REPEATS):
+        if not varying.issuperset(differing):
+            again = run("undisturbed again")[1]
+            varying.update(_differing(right, again))
+            varying_numbers.update(*(_changed_numbers(place, right, again) for place in varying))
+            varying.update(place for place in differing if _changed_numbers(place, right, seen) <= varying_numbers)
     differences = [
         f"{place}: {_shown(seen.get(place))} in place of {_shown(right.get(place))}"
         for place in differing
@@ -92,6 +100,14 @@ def _facts(run: LocalRun) -> _Facts:
 
 def _differing(one: _Facts, other: _Facts) -> list[str]:
     return [place for place in one | other if one.get(place) != other.get(place)]
+
+
+def _changed_numbers(place: str, one: _Facts, other: _Facts) -> set[object]:
+    """Each by its source, its line's words and its position. Any other difference stands only for its own place."""
+    parts, others = _NUMBER.split(one.get(place, "\n")), _NUMBER.split(other.get(place, "\n"))
+    if place.startswith("line") and (words := parts[::2]) == others[::2] and re.search("[A-Za-z]", "".join(words)):
+        return {(place.partition(" of ")[2], *words, at) for at, part in enumerate(parts) if part != others[at]}
+    return {place} if parts != others else set()
 
 
 def _shown(fact: str | None) -> str:
