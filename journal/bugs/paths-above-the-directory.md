@@ -1,6 +1,6 @@
 # The directory lost its name, and `..` found nothing
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A wrapper that reads `$(basename $PWD).in` or `../shared.dat` took its default, with
 status 0. `../code/params` was the directory's own `params`.
@@ -15,8 +15,11 @@ Listings above the directory were at first wrong in silence: empty on such a mac
 which `mkdir -p` does too. It now merges both folders when one is read, and notes a listing that may lack the user's names. `result --files` reads the notes as `run` does, for a job that no `run` has followed.
 
 An independent tester (a model) found two faults in that. A shipped file that the job had renamed was still listed. And Python's own listing of a linked script's folder counted as a miss,
-so a Python process's first listing of a folder with shipped Python code is not noted.
+so an import's listing is not noted.
 
-**Left.** That exemption also hides a program's own first listing of such a folder. And a folder above that the machine lacks is not noted if it is named by its absolute path.
+That exemption at first hid a program's own first listing too. It now goes by the flag with which a rank's Python marks the listings of its importer, and each module that is sought there in vain is noted by name.
+Only a Python that runs without Ebbtide's `sitecustomize`, as with `-E`, is still excused its first listing of a folder with code.
 
-**Test.** `tests/programs/test_run.py`. What is left is in `tests/known_issues/test_paths_above.py`.
+A folder that holds the directory is also noted when it is listed by its absolute path, whether or not the machine has it. A top-level one, such as `/tmp`, means the machine's own.
+
+**Test.** `tests/programs/test_run.py`.

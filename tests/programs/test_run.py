@@ -275,7 +275,13 @@ def test_output_that_cannot_be_written_is_no_success(start):
     assert process.returncode == os.EX_IOERR and b"No space left" in err
 
 
-def test_a_limit_ends_the_command_with_what_is_saved(start, client, job, case):
+def test_a_limit_ends_the_command_with_what_is_saved(start, job, case):
+    out, err = (process := start(f"echo ready | tee so_far; {WAIT}", "--max-time", "3s")).communicate(None, PATIENCE_S)
+    assert (process.returncode, out, (case / "so_far").read_text()) == (os.EX_TEMPFAIL, b"ready\n", "ready\n")
+    assert f"ebbtide resume {job}".encode() in err
+
+
+def test_a_limit_that_is_lowered_ends_the_command_likewise(start, client, job, case):
     process = start(f"echo ready > so_far; echo ready; {WAIT}", "--max-time", "1h")
     until_printed(client, job, "ready")  # a job's time includes its start, which a busy host draws out
     assert client.job(job).spec.limits.max_time_s == 3600
@@ -285,7 +291,9 @@ def test_a_limit_ends_the_command_with_what_is_saved(start, client, job, case):
     assert f"ebbtide resume {job}".encode() in err
 
 
-@pytest.mark.parametrize("use", ["[ ! -s .env ] || . ./.env", "cat .e* || true", "cat $CASE/.env", "mv .env x; cat x"])
+@pytest.mark.parametrize(
+    "use", ["[ ! -s .env ] || . ./.env", "cat .e* || true", "cat $CASE/.env", "mv .env x; cat x", "echo A=1 >> .env"]
+)
 def test_a_program_that_opens_a_secret_which_stayed_behind_is_stopped(start, case, use):
     (case / ".env").write_text("PASSWORD=secret\n")
     out, err = (process := start(use)).communicate(timeout=PATIENCE_S)
@@ -383,3 +391,43 @@ def test_a_shipped_file_above_the_directory_is_not_listed_once_it_is_renamed(sta
     (case / "link").symlink_to("../a.dat")
     script = "mv ../a.dat ../b.dat; basename -a ../*.dat ${CASE%/*}/*.dat"
     assert start(script).communicate(timeout=PATIENCE_S)[0].split() == [b"b.dat"] * 2
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_a_program_that_never_reads_a_secret_runs_as_it_does_here(start, case, job, ranks):
+    before = """for name in a b c d e; do echo PASSWORD=secret$name > $name.env; done; chmod 640 *; touch -d @5 *"""
+    script = f"""chmod 600 b.env; [ "${{PMI_RANK:-0}}" = 0 ] || exit 0
+        stat -c '%s %a %Y' a.env; realpath --relative-to=. a.env; touch a.env; touch -d @7 a.env c.env
+        {BIN}/python -Sc 'import os; os.fchmod(os.open("c.env", os.O_WRONLY), 0o400)'; stat -c '%a %Y' [abc].env
+        echo new > draft; mv draft d.env; echo newer > $CASE/e.env; cat d.env e.env"""
+    printed, left = plainly(case, before, script)
+    out, err = (process := start(script, ranks=ranks)).communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out.decode()) == (0, printed), err
+    for name in "de":
+        old = case / f".{name}.env.{job}"
+        assert old.read_text() == f"PASSWORD=secret{name}\n"
+        old.unlink()
+    assert (contents(case.parent), (case / "a.env").stat().st_mtime) == (left, 7)
+
+
+BY_PYTHON = f"""{BIN}/python -c 'import glob, os, pathlib; top = os.path.dirname(os.environ["CASE"]); {{}}'"""
+
+
+@pytest.mark.parametrize(
+    ("script", "missed"),
+    [
+        ("echo ${CASE%/*}/*.dat", "mesh.dat"),
+        (BY_PYTHON.format('glob.glob("../*.dat")'), "mesh.dat"),
+        (BY_PYTHON.format('list(pathlib.Path(top).glob("*.dat"))'), "mesh.dat"),
+        (f"{BIN}/python solver.py", "settings.py"),
+        (f"{BIN}/python -E solver.py; ls / /tmp; realpath -m $CASE", None),
+    ],
+)
+def test_what_a_listing_above_the_directory_lacks_is_named(start, client, job, case, go, script, missed):
+    (case.parent / "mesh.dat").touch()
+    (case.parent / "settings.py").touch()
+    (case.parent / "solver.py").write_text("try: import settings\nexcept ImportError: pass")
+    (case / "solver.py").symlink_to("../solver.py")
+    err = (process := run_unseen(start, client, job, case, go, script)).communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == (os.EX_IOERR if missed else 0), err
+    assert not missed or f"in vain for ../{missed}".encode() in err

@@ -22,7 +22,8 @@ from ebbtide.base.userfiles import copy_access, overwrite
 from ebbtide.job.loading.ignoring import UNLESS_SPELT
 from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.job.loading.whole_folder import plan_folder
-from ebbtide.snapshot.setup import JOB_FOLDER, WITHHELD
+from ebbtide.rank.intentions import MODULE_MARK
+from ebbtide.snapshot.setup import JOB_FOLDER, Withheld
 from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
 from ebbtide.store.redundancy import DamagedError
@@ -48,6 +49,7 @@ class ShippedFolder:
         plan = plan_folder(self.root, include)
         self.versions = {path: _version(path) for path in (*plan.files, *plan.links)}
         self.above = set(plan.above)
+        self.withheld = {path: _version(path) for path in plan.withheld}
 
     def is_as_shipped(self, path: Path) -> bool:
         return self.versions.get(path) == _version(path) and os.path.realpath(path.parent) == str(path.parent)
@@ -62,7 +64,9 @@ def name_missed(listed: Sequence[Entry], root: Path, start: str) -> list[str]:
     for note in (os.fsdecode(entry.target) for entry in listed if entry.path.startswith(f"_/{MISSED}".encode())):
         path, is_listing, seen = note.partition("//")
         with suppress(OSError):
-            names = {*os.listdir(f"{path}/")}.difference(seen.split("/")) if is_listing else [""]
+            path, is_import, module = path.partition(f"/{MODULE_MARK}")
+            names = {f"{module}.py", f"{module}/__init__.py"} if is_import else {""}
+            names = {*os.listdir(f"{path}/")}.difference(seen.split("/")) if is_listing else names
             sought.update(os.path.relpath(f"/_{path}/{name}", f"/{start}") for name in names)
     sought -= {os.path.relpath(f"/{os.fsdecode(entry.path)}", f"/{start}") for entry in listed if sought}
     missed = sorted(
@@ -262,6 +266,10 @@ class _Update:
 
     def _place(self, path: Path, place: Path, entry: Entry) -> None:
         """The file appears whole or not at all, and what it replaces is looked at only just before."""
+        is_secret = self._folder.withheld.get(place) == _version(place)
+        if is_secret and (secret := Withheld.parse(os.fsdecode(entry.target))) and secret.path == str(place):
+            place.chmod(secret.mode)
+            return _set_time(place, entry)
         is_over_a_file = stat.S_ISREG(entry.mode) and _is_file(place)
         is_closed = is_over_a_file and not os.access(place.parent, os.W_OK)
         draft = _draft_in(Path(tempfile.gettempdir()) if is_closed else place.parent)
@@ -271,7 +279,10 @@ class _Update:
             if os.path.lexists(place) and (_is_folder(place) or not self._folder.is_as_shipped(place)):
                 if _are_alike(draft, place):
                     return
-                place, is_over_a_file = self._beside(place), False
+                if is_secret and not os.path.lexists(old := place.with_name(f".{place.name.lstrip('.')}.{self._job}")):
+                    place.rename(old)  # the job may have moved its folder, and has had no copy to keep there
+                    self._outcome.remarks.append(f"the job replaced {self._shown(place)}; the old one is {old.name}")
+                place, is_over_a_file = self._beside(place) if os.path.lexists(place) else place, False
             if is_over_a_file and (is_closed or not has_its_owner) and os.access(place, os.W_OK):
                 overwrite(place, draft)
                 with suppress(PermissionError):
@@ -288,8 +299,8 @@ class _Update:
         has_its_owner = True
         if stat.S_ISLNK(entry.mode):
             target = os.fsdecode(entry.target)
-            if target.startswith(f"{WITHHELD}/"):
-                raise OSError(errno.ENOENT, f"it stands for {target.removeprefix(WITHHELD)}, which was not shipped")
+            if secret := Withheld.parse(target):
+                raise OSError(errno.ENOENT, f"it stands for {secret.path}, which was not shipped")
             is_in_copy = target.startswith(f"{JOB_FOLDER}/")
             draft.symlink_to(self._local(target.removeprefix(f"{JOB_FOLDER}/")) if is_in_copy else target)
         elif stat.S_ISCHR(entry.mode) or stat.S_ISBLK(entry.mode):

@@ -11,7 +11,7 @@ from pathlib import Path
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.journal import names_below
 from ebbtide.snapshot import procfs
-from ebbtide.snapshot.setup import WITHHELD, is_within, on_withheld
+from ebbtide.snapshot.setup import Withheld
 
 SHIPPED_AT = Path("_/_/_/code")  # they lie four levels down, so that `../results` is in the tree too
 MIRRORED_AT = Path("_")  # the place of a bundle that has the user's files by their real paths, as a program's does
@@ -54,11 +54,11 @@ class Shipped:
         if borrow and found.st_size > _MOST_COPIED_BYTES and found.st_dev == destination.parent.stat().st_dev:
             self.lent.add(procfs.inode(found))
             os.link(source, destination)
-        elif not self._is_traced and source.is_symlink() and is_within(text := os.readlink(source), WITHHELD):
-            destination.symlink_to(text.removeprefix(WITHHELD))  # no tracer would see the job miss it
+        elif not self._is_traced and source.is_symlink() and (secret := Withheld.parse(os.readlink(source))):
+            destination.symlink_to(secret.path)  # no tracer would see the job miss it
             shutil.copystat(source, destination, follow_symlinks=False)
             if not destination.exists():
-                raise CannotKeepFiles(f"this host allows no tracing, so it must assume that {on_withheld(text)}")
+                raise CannotKeepFiles(f"this host allows no tracing, so it must assume that {secret.on_need()}")
         elif self._makes_links_relative and source.is_symlink() and (text := os.readlink(source)).startswith("/"):
             is_shipped = os.path.lexists(target := f"{self._folder}{text}")
             destination.symlink_to(os.path.relpath(target, source.parent) if is_shipped else text)

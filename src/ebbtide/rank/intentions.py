@@ -110,7 +110,8 @@ def _announced(matches: Iterator[Any], root: Any, whole_pattern: Any) -> Iterato
     above, pattern = os.path.split(os.fsdecode(whole_pattern))
     folder, name = os.path.join(os.fsdecode(root or "."), above), PATTERN_MARK + pattern
     is_simple = set(pattern) & set("*?[") and not set(above) & set("*?[") and "**" not in pattern
-    if is_simple and len(os.fsencode(name)) <= _LONGEST_NAME_BYTES and os.path.isdir(folder):
+    # The slash at the end tells `snapshot/missed_files.py` that a listing is wanted, even if the folder is missing.
+    if is_simple and len(os.fsencode(name)) <= _LONGEST_NAME_BYTES and os.path.isdir(os.path.join(folder, "")):
         os.path.lexists(os.path.join(folder, name))
     yield from matches
 

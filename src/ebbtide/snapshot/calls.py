@@ -28,6 +28,7 @@ from ebbtide.snapshot import (
     start_times,
     table,
     timers,
+    withheld,
     x86_64,
 )
 from ebbtide.snapshot.file_events import Create
@@ -129,6 +130,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         registers.number, registers.result = -1, -errno.ENOENT
         return task.set_registers(registers)
     node_calls.tell(tree, name, arguments, paths)
+    if paths:
+        withheld.on_path(tree, task, name, arguments, paths[0])
     missed_files.note(tree, name, arguments, paths)
     if len(paths) == 2 and not paths[0].host.startswith("/proc/"):
         first, second = (tree.view.mount_of(path.host) for path in paths)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
-from ebbtide.snapshot import procfs
+from ebbtide.snapshot import procfs, withheld
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import (
     END,
@@ -201,6 +201,7 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     descriptor = as_int(arguments[_DESCRIPTORS[name]])
     handle = f"/proc/{task.tid}/fd/{descriptor}"
     path = tree.view.from_kernel(os.readlink(handle))
+    withheld.on_descriptor(tree, task, name, path)
     if tree.view.at_home(path) and ("write" in name or name in (*_SOURCES, "splice", "fallocate")):
         return AtHome(tree.view.home, arguments[2] if name in ("write", "pwrite64") else 0)
     if not tree.view.is_watched(path):

@@ -12,7 +12,7 @@ import struct
 import zlib
 from contextlib import suppress
 
-from ebbtide.snapshot import missed_files, node_calls, procfs, restorable
+from ebbtide.snapshot import missed_files, node_calls, procfs, restorable, withheld
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -37,10 +37,12 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     if not (listing := tree.listings.pop(inode, None)) or not position:
         node_calls.tell_listing(tree, path)
         named, found = _read(tree, link, path), dict[int, bytes]()
+        is_an_import = stand_in and missed_files.is_an_import(tree, stand_in, task.pid, path, flags)
         if stand_in and other:
             with suppress(OSError):  # the machine lacks it
                 named = _read(tree, other, other) | named
-            missed_files.note_listing(tree, task.pid, path, map(os.fsdecode, named))
+            if not is_an_import:
+                missed_files.note_listing(tree, stand_in, path, map(os.fsdecode, named))
             named = {name: one for name, one in named.items() if not stand_in.is_removed(f"{path}/{os.fsdecode(name)}")}
         for place, entry in named.values():
             found[place] = found.get(place, b"") + entry
@@ -77,7 +79,7 @@ def _read(tree: Tree, link: str, path: str) -> dict[bytes, tuple[int, bytes]]:
                 position = _FIRST.get(name) or 3 + zlib.crc32(name) % _POSITIONS
                 if name not in _FIRST:
                     tree.identities.note_listed(f"{path}/{os.fsdecode(name)}")
-                if kind == _LINK and missed_files.withheld_at(f"{path}/{os.fsdecode(name)}"):
+                if kind == _LINK and withheld.at(f"{path}/{os.fsdecode(name)}"):
                     kind = _FILE
                 entry = _ENTRY.pack(tree.identities.known((device, number))[1], position, size, kind) + name
                 found[name] = position, entry.ljust(size, b"\0")

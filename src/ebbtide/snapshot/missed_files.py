@@ -2,7 +2,6 @@
 
 Only the submitter can tell whether those exist. So each is noted as a link in the job's tree, where it is saved and
 rolled back with the rest, and the return reads the notes.
-A secret that was withheld is known to exist, so a rank that opens one is stopped.
 """
 
 import os
@@ -13,50 +12,44 @@ from pathlib import Path
 
 import xxhash
 
-from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import Create
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
-from ebbtide.snapshot.setup import WITHHELD, is_within, on_withheld
 from ebbtide.snapshot.stand_in import MISSED, StandIn
 from ebbtide.snapshot.tree import Tree
 
-_LOOKS = ("stat", "lstat", "newfstatat", "statx", "access", "faccessat", "faccessat2")
-_LOOKUPS = (*_LOOKS, "open", "openat", "chdir")
-_MOVES = ("rename", "renameat", "renameat2", "link", "linkat")
+_LOOKUPS = ("stat", "lstat", "newfstatat", "statx", "access", "faccessat", "faccessat2", "open", "openat", "chdir")
 _LONGEST_NOTE = 1000  # XFS allows a link no more
+_BY_AN_IMPORT = os.O_APPEND  # the `IMPORT_FLAG` of `rank/intentions.py`
 
 
 def note(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> None:
-    stand_in = tree.setup.stand_in
-    secret = tree.view.inside(paths[0].host) if paths else ""
-    if paths and name in (*_LOOKUPS, *_MOVES) and is_within(paths[0].host, tree.view.job_folder):
-        secret = withheld_at(paths[0].host)  # for a call that follows no link
-    if is_within(secret, WITHHELD):
-        if name not in (*_LOOKS, "getxattr", "listxattr"):
-            raise CannotGoOn(on_withheld(secret))
-        # A mere look, as by `ls -L`, finds a file that is not empty. So a program that wants it goes on to open it.
-        (shown := Path(tree.view.home, "withheld-file")).write_text("?")
-        paths[0].host, paths[0].needs_namespaces, paths[0].is_redirected = str(shown), True, True
-    if not (stand_in and paths and name in _LOOKUPS) or (open_flags(name, arguments) or 0) & os.O_CREAT:
+    stand_in, flags = tree.setup.stand_in, open_flags(name, arguments) or 0
+    if not (stand_in and paths and name in _LOOKUPS) or flags & os.O_CREAT:
         return
-    if path := stand_in.missed(paths[0].host):
+    if path := stand_in.missed(host := paths[0].host):
         _write(tree, stand_in, path)
+    is_to_list = flags & (os.O_DIRECTORY | os.O_PATH | _BY_AN_IMPORT) == os.O_DIRECTORY or paths[0].text.endswith("/")
+    if is_to_list and stand_in.listed_too(host) and not os.path.lexists(host):
+        note_listing(tree, stand_in, host, ())
 
 
-def withheld_at(path: str) -> str:
-    """The text of the link, if it stands for a secret. To a rank it is a plain file, or `tar` would pass it over."""
-    with suppress(OSError):
-        return text if is_within(text := os.readlink(path), WITHHELD) else ""
-    return ""
+def is_an_import(tree: Tree, stand_in: StandIn, pid: int, folder: str, flags: int) -> bool:
+    """Whether Python lists the folder for its modules. Each that it seeks there in vain is noted by name.
+
+    A Python that has not run `rank/intentions.py` marks no listing, so its first of a folder with code is taken as one.
+    """
+    if flags & _BY_AN_IMPORT:
+        stand_in.imported_from.add((pid, ""))
+        return True
+    if stand_in.imported_from & {(pid, ""), (pid, folder)} or not stand_in.listed_too(folder):
+        return False
+    stand_in.imported_from.add((pid, folder))
+    return "python" in os.path.basename(tree.view.read_proc_link(f"/proc/{pid}/exe")) and any(Path(folder).glob("*.py"))
 
 
-def note_listing(tree: Tree, pid: int, folder: str, names: Iterable[str]) -> None:
+def note_listing(tree: Tree, stand_in: StandIn, folder: str, names: Iterable[str]) -> None:
     """For a folder above the shipped files. The note has its path, two slashes, and the names that the rank saw."""
-    stand_in = tree.setup.stand_in
-    if stand_in and is_within(folder, stand_in.real_copy) and not os.path.lexists(stand_in.directory):
-        is_python = "python" in os.path.basename(tree.view.read_proc_link(f"/proc/{pid}/exe"))
-        if is_python and (pid, folder) not in stand_in.imported_from and any(Path(folder).glob("*.py")):
-            return stand_in.imported_from.add((pid, folder))
+    if not os.path.lexists(stand_in.directory):
         text = os.fsencode(f"{folder.removeprefix(stand_in.real_copy)}//{'/'.join(sorted(names))}")
         _write(tree, stand_in, os.fsdecode(text[:_LONGEST_NOTE]))
 

@@ -1,7 +1,9 @@
 """What a worker gives a rank on this host, and what it hears back."""
 
 import enum
+import re
 from collections.abc import Callable, Mapping, Sequence
+from typing import Self
 
 from msgspec import Struct
 
@@ -72,8 +74,24 @@ def is_within(path: str, folder: str) -> bool:
     return path.startswith(folder) and path[len(folder) : len(folder) + 1] in ("", "/")
 
 
-def on_withheld(target: str) -> str:
-    return (
-        f"the job needs {target.removeprefix(WITHHELD)}, which was not shipped since it seems to hold a secret. "
-        "Submit it again, and name that file with --include or, if a program can do without it, in .ebbtideignore"
-    )
+class Withheld(Struct, frozen=True):
+    """A secret that was not shipped, as the link in its place describes it."""
+
+    path: str
+    size: int = 1  # the links of earlier releases have only the path
+    mode: int = 0o644
+
+    @classmethod
+    def parse(cls, text: str) -> Self | None:
+        found = re.fullmatch(rf"{WITHHELD}(/.*?)(?://(\d+)/([0-7]+))?", text, re.DOTALL)
+        return found and (cls(found[1], int(found[2]), int(found[3], 8)) if found[2] else cls(found[1]))
+
+    @property
+    def text(self) -> str:
+        return f"{WITHHELD}{self.path}//{self.size}/{self.mode:o}"
+
+    def on_need(self) -> str:
+        return (
+            f"the job needs {self.path}, which was not shipped since it seems to hold a secret. Submit it again, "
+            "and name that file with --include or, if a program can do without it, in .ebbtideignore"
+        )

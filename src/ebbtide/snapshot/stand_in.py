@@ -27,7 +27,7 @@ class StandIn:
         # The user's folder that the bundle stands for, and the copy of that. An older bundle is the directory alone.
         self.origin, self.copy = ("", cwd.removesuffix(self.directory)) if above else (self.directory, cwd)
         self.real_copy = os.path.realpath(self.copy)
-        self.imported_from: set[tuple[int, str]] = set()  # each Python process lists a linked script's folder once
+        self.imported_from: set[tuple[int, str]] = set()  # see `missed_files.is_an_import`
 
     def is_the_jobs(self, path: str) -> bool:
         """Whether this path of the user's was shipped, or has been made in the copy."""
@@ -64,12 +64,16 @@ class StandIn:
         return os.path.lexists(self.shipped + path) and not os.path.lexists(self.copy + path)
 
     def listed_too(self, folder: str) -> str | None:
-        """A folder above the shipped files has the names of both its copy and the machine's own. Returns the other."""
+        """A folder above the shipped files has the names of both its copy and the machine's own. Returns the other.
+
+        On a machine that does not see the user's files, a path such as /tmp or /usr/lib means only the machine's own.
+        """
         if (path := folder.removeprefix(self.real_copy).rstrip("/")) not in self.above:
             return None
         if folder.startswith(self.real_copy):
             return path or "/"
-        return self.real_copy + path if path and os.path.lexists(self.directory) else None
+        is_the_users = path.count("/") > 1 and self.directory.startswith(f"{path}/")
+        return self.real_copy + path if is_the_users or (path and os.path.lexists(self.directory)) else None
 
 
 class Guide:

@@ -14,7 +14,7 @@ from typing import IO
 
 from ebbtide.job.api import JobError
 from ebbtide.job.loading.project import Plan
-from ebbtide.snapshot.setup import WITHHELD
+from ebbtide.snapshot.setup import WITHHELD, Withheld
 from ebbtide.snapshot.stand_in import ABOVE_MEMBER
 
 SMALL_FILE_BYTES = 1 << 20  # a larger file is not compressed
@@ -50,7 +50,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
                 written.append((path, member))
-            for path, target in sorted((chosen.links | {one: f"{WITHHELD}{one}" for one in chosen.withheld}).items()):
+            for path, target in sorted((chosen.links | _links_for_secrets(chosen)).items()):
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
                 member.comment = b"%d" % path.lstat().st_mtime_ns if chosen.keeps_times else b""
                 zipped.writestr(member, os.fsencode(target))
@@ -65,6 +65,12 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
         raise JobError(f"cannot ship {path}: {error}") from None
     except (FileNotFoundError, PermissionError) as error:
         raise JobError(f"cannot ship {error.filename}: {error}") from None
+
+
+def _links_for_secrets(chosen: Plan) -> dict[Path, str]:
+    """A bundle without times is only compared with that of an earlier submission, whose links may have only paths."""
+    texts = {one: Withheld(str(one), one.stat().st_size, one.stat().st_mode & 0o7777).text for one in chosen.withheld}
+    return texts if chosen.keeps_times else {one: f"{WITHHELD}{one}" for one in texts}
 
 
 def _hard_links(paths: dict[str, Path]) -> dict[str, str]:
