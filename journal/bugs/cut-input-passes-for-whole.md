@@ -18,4 +18,7 @@ An independent tester (a model) found that this failed a busy job whose side thr
 **What is left to `stall_s`.** A wait with a timeout, for other descriptors too, or in a side thread, is also how a right program looks for a key press. And a submitter whose whole host is lost looks like one that sleeps.
 Neither can be failed at once without failing right jobs. Neither ever sees an end of its input, so no cut passes for the whole.
 
+The mark of a cut is never removed, which was suspected too. By reading, that does no harm: stored pieces and a true end are given first, and no second `run` can send to the same job.
+Removing it with the next piece would be worse, since a piece that is under way when `run` stops would leave the job waiting in silence.
+
 **Test.** `tests/programs/test_streams.py`. What is left is in `tests/known_issues/test_cut_input.py`.

@@ -6,6 +6,7 @@ Status: open
 
 **Cause.** A program's spec has gained `start`, and its bundle has another layout, so neither compares equal.
 
-**No fix was tried.** The client would have to keep the older packer, only to compute its checksum. Comparing less would accept changed files as the old job.
+**No fix was built.** The client would have to keep the older packer, only to compute its checksum. Moving today's files to the older places is not enough: that packer followed outward links, rewrote inner ones, dropped folders' special bits and shipped secrets.
+Comparing less would accept changed files as the old job.
 
 **Test.** `tests/known_issues/test_clients.py`.

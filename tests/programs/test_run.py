@@ -236,7 +236,7 @@ def test_a_terminal_sees_a_rollback_and_a_pipe_does_not(start, client, job, go):
     assert (process.communicate(timeout=PATIENCE_S)[0], process.returncode) == (b"out\n", 0)
 
 
-@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGTERM, signal.SIGUSR1])
 def test_a_signal_cancels_the_job_and_brings_back_its_work(start, client, job, case, number):
     inherited = signal.signal(signal.SIGINT, signal.default_int_handler)  # a suite in the background ignores it
     process = start(f"echo 1 > so_far; echo ready; {WAIT}")

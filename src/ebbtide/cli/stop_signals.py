@@ -27,7 +27,7 @@ class StopSignals:
     @contextmanager
     def handled(self) -> Iterator[None]:
         with ExitStack() as restore:
-            for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT:
+            for number in signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2:
                 if signal.getsignal(number) != signal.SIG_IGN:  # as under `nohup`
                     restore.callback(signal.signal, number, signal.signal(number, self._on_signal))
             yield
