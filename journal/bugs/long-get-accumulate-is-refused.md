@@ -1,6 +1,6 @@
 # Under Open MPI, a long `MPI_Get_accumulate` on a target with gaps was refused
 
-Status: partly fixed
+Status: fixed
 
 **Found by** the generated test of transfers, in which it overran the heap.
 
@@ -8,6 +8,6 @@ Status: partly fixed
 
 **Fix.** MPI makes the call atomic only for each cell, so the library makes it in parts that each fit one fragment. One part for each contiguous run took 17 s in the test, so a part has up to 128.
 
-**Still open.** Pairs with padding, such as `MPI_DOUBLE_INT`, are not contiguous themselves. With those the rank still stops before the call, and says why.
+Pairs with padding, such as `MPI_DOUBLE_INT`, were refused at first. They now go [one at a time](open-mpi-accumulates-pairs-wrongly.md).
 
-**Test.** The generated test of transfers no longer skips these cases, and `test_a_rare_call_works_under_both[get_accumulate]` checks the window too. What is open is in `tests/known_issues/test_mpi_programs.py`.
+**Test.** The generated test of transfers no longer skips these cases, and `test_a_rare_call_works_under_both[get_accumulate]` and `[padded_pairs]` check the window too.

@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** `mpich_bindings.c` fills in the two constants for weights, and supplies every function that those libraries lack: for operations and error handlers in C++, and `MPIX_Delete_error_*`.
 
-**Still open.** MPICH 5.0.2 refuses, by name, some reductions that 4.0.2 allows beyond the standard: logical ones of `MPI_INTEGER`, and any of `MPI_CHARACTER`.
+MPICH 5.0.2 also refuses some reductions that 4.0.2 allows beyond the standard: logical ones of Fortran's integers, and any of `MPI_CHARACTER`. The library's hooks now give those calls the C type of the same size.
 
-**Test.** `test_the_bindings_of_an_older_mpich_work`, and `tests/known_issues/test_mpi_programs.py`.
+**Still open.** The persistent forms, such as `MPI_Allreduce_init`, and some of those for large counts, still fail by name. A hook would make mpi4py believe that Open MPI 4.1 has them.
+
+**Test.** `test_the_bindings_of_an_older_mpich_work` and the test after it. What is open is in `tests/known_issues/test_mpi_programs.py`.

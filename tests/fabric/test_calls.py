@@ -36,7 +36,7 @@ def test_a_file_gets_nothing_beside_it_unless_its_shared_pointer_is_in_use(build
     assert list(folder.iterdir()) == [cells]
 
 
-@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions"])
+@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions", "to_itself"])
 def test_a_rare_call_works_under_mpich(build, name):
     assert run_ranks([build("rare_calls.c"), name], 2, machines=2) == ["done\n"] * 2
 
@@ -47,7 +47,10 @@ def test_ranks_contend_for_one_cell_of_a_window(build, wrapper):
 
 
 @pytest.mark.parametrize("wrapper", ["mpicc.mpich", OPEN_MPI_4])
-@pytest.mark.parametrize("name", ["send_first", "start_all", "meet_in_finalize", "get_accumulate", "fetch_in_order"])
+@pytest.mark.parametrize(
+    "name",
+    ["send_first", "start_all", "meet_in_finalize", "get_accumulate", "fetch_in_order", "scattered", "padded_pairs"],
+)
 def test_a_rare_call_works_under_both(build, wrapper, name):
     assert run_ranks([build("rare_calls.c", compiler=wrapper), name], 2, machines=2) == ["done\n"] * 2
 
@@ -58,6 +61,12 @@ def test_a_rare_call_works_under_both(build, wrapper, name):
 )
 def test_the_bindings_of_an_older_mpich_work(build, source, wrapper):
     assert [text.split() for text in run_ranks([build(source, compiler=wrapper)], 2)] == [["2"]] * 2
+
+
+def test_a_program_of_an_older_mpich_can_make_every_reduction_that_its_own_allows(build):
+    program = build("reductions.c", compiler="mpicc.mpich")
+    expected = subprocess.check_output(["mpiexec.mpich", "-n", "2", program], text=True)
+    assert expected and set(run_ranks([program], 2)[0].splitlines()) >= set(expected.splitlines())
 
 
 @pytest.mark.parametrize("machines", [1, 2])

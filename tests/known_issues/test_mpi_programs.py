@@ -29,18 +29,10 @@ int main() {
 LOGIC_ON_INTEGERS = """#include <mpi.h>
 int main() {
     int one = 1;
-    MPI_Init(0, 0), MPI_Allreduce(MPI_IN_PLACE, &one, 1, MPI_INTEGER, MPI_LAND, MPI_COMM_WORLD), MPI_Finalize();
-}
-"""
-PADDED_PAIRS = """#include <mpi.h>
-static struct { double value; int place; } exposed[4000], given[2000], got[2000];
-int main() {
-    MPI_Win window;
-    MPI_Datatype pair = MPI_DOUBLE_INT, strided;
-    MPI_Init(0, 0), MPI_Type_vector(2000, 1, 2, pair, &strided), MPI_Type_commit(&strided);
-    MPI_Win_create(exposed, sizeof exposed, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window), MPI_Win_fence(0, window);
-    MPI_Get_accumulate(given, 2000, pair, got, 2000, pair, 0, 0, 1, strided, MPI_MAXLOC, window);
-    MPI_Win_fence(0, window), MPI_Win_free(&window), MPI_Finalize();
+    MPI_Request request;
+    MPI_Init(0, 0);
+    MPI_Allreduce_init(MPI_IN_PLACE, &one, 1, MPI_INTEGER, MPI_LAND, MPI_COMM_WORLD, MPI_INFO_NULL, &request);
+    MPI_Start(&request), MPI_Wait(&request, MPI_STATUS_IGNORE), MPI_Request_free(&request), MPI_Finalize();
 }
 """
 
@@ -60,11 +52,6 @@ def test_a_signal_handler_ends_mpi_amid_a_poll(tmp_path):
     succeeds(tmp_path, "mpicc.openmpi", AMID_A_POLL)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a call is split only between contiguous cells")
-def test_a_long_get_accumulate_of_padded_pairs_has_a_target_with_gaps_under_open_mpi(tmp_path):
-    succeeds(tmp_path, "mpicc.openmpi", PADDED_PAIRS)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="MPICH 5 keeps to the standard here")
-def test_a_program_of_an_older_mpich_makes_a_logical_reduction_of_fortrans_integers(tmp_path):
+def test_a_program_of_an_older_mpich_makes_a_persistent_logical_reduction_of_fortrans_integers(tmp_path):
     succeeds(tmp_path, "mpicc.mpich", LOGIC_ON_INTEGERS)

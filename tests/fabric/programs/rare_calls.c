@@ -91,6 +91,76 @@ static void get_accumulate(void) {
     for (int i = 0; i < CELLS; i++) assert(exposed[2 * i] == 2 * i && exposed[2 * i + 1] == 4 * i + 1);
 }
 
+/* The description of the target's datatype is longer than a fragment of Open MPI's. */
+static void scattered(void) {
+    enum { SOME = 10000 };
+    static int places[SOME];
+    static long exposed[3 * SOME];
+    MPI_Win window;
+    MPI_Datatype type;
+    MPI_Request request;
+    for (int i = 0; i < SOME; i++) places[i] = 3 * i + i * i / 7 % 2, cells[i] = i;
+    MPI_Type_create_indexed_block(SOME, 1, places, MPI_LONG, &type);
+    MPI_Type_commit(&type);
+    MPI_Win_create(exposed, sizeof exposed, sizeof(long), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    for (long last = 1; last < 4; last++) {
+        MPI_Win_fence(0, window);
+        MPI_Accumulate(cells, SOME, MPI_LONG, !rank, 0, 1, type, MPI_REPLACE, window);
+        MPI_Accumulate(&last, 1, MPI_LONG, !rank, 0, 1, MPI_LONG, MPI_REPLACE, window);
+        MPI_Win_fence(MPI_MODE_NOSUCCEED, window);
+        assert(exposed[0] == last);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+    MPI_Win_lock_all(0, window);
+    MPI_Raccumulate(cells, SOME, MPI_LONG, !rank, 0, 1, type, MPI_SUM, window, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Get_accumulate(NULL, 0, MPI_LONG, results, SOME, MPI_LONG, !rank, 0, 1, type, MPI_NO_OP, window);
+    MPI_Win_unlock_all(window);
+    for (int i = 0; i < SOME; i++) assert(results[i] == (i ? 2 * i : 3));
+    MPI_Win_free(&window);
+}
+
+#define PAIRS(kind, pair)                                                                                        \
+    {                                                                                                            \
+        static struct { kind value; int place; } exposed[6000], given[3000], got[3000];                          \
+        MPI_Win window;                                                                                          \
+        MPI_Datatype strided;                                                                                    \
+        MPI_Type_vector(1500, 2, 4, pair, &strided), MPI_Type_commit(&strided);                                  \
+        for (int i = 0; i < 6000; i++) exposed[i].value = 1, exposed[i].place = i;                               \
+        for (int i = 0; i < 3000; i++) given[i].value = i % 3 ? 2 : 0, given[i].place = -i;                      \
+        MPI_Win_create(exposed, sizeof exposed, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);                      \
+        MPI_Win_fence(0, window);                                                                                \
+        MPI_Get_accumulate(given, 3000, pair, got, 3000, pair, !rank, 0, 1, strided, MPI_MAXLOC, window);        \
+        MPI_Win_fence(0, window);                                                                                \
+        for (int i = 0, at; at = i / 2 * 4 + i % 2, i < 3000; i++) {                                             \
+            assert(got[i].value == 1 && got[i].place == at && exposed[at + 2].place == at + 2);                  \
+            assert(exposed[at].value == (i % 3 ? 2 : 1) && exposed[at].place == (i % 3 ? -i : at));              \
+            given[i].value = 3;                                                                                  \
+        }                                                                                                        \
+        MPI_Win_fence(0, window);                                                                                \
+        MPI_Accumulate(given, 3000, pair, !rank, 0, 3000, pair, MPI_MAXLOC, window);                             \
+        MPI_Fetch_and_op(given, got, pair, !rank, 3002 * sizeof *got, MPI_MAXLOC, window);                       \
+        MPI_Win_fence(0, window), MPI_Win_free(&window);                                                         \
+        for (int i = 0; i < 3000; i++) assert(exposed[i].value == 3 && exposed[i].place == -i);                  \
+        assert(got->place == 3002 && exposed[3002].value == 3);                                                  \
+    }
+
+static void padded_pairs(void) {
+    PAIRS(double, MPI_DOUBLE_INT) PAIRS(long, MPI_LONG_INT) PAIRS(long double, MPI_LONG_DOUBLE_INT) PAIRS(int, MPI_2INT)
+}
+
+/* MPICH serves these one at a time, in polls that bring nothing from any other rank. */
+static void to_itself(void) {
+    MPI_Win window;
+    long one = 1;
+    MPI_Win_create(cells, sizeof cells, sizeof(long), MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_fence(0, window);
+    for (int i = 0; i < 50000; i++) MPI_Accumulate(&one, 1, MPI_LONG, rank, 0, 1, MPI_LONG, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    assert(cells[0] == 50000);
+    MPI_Win_free(&window);
+}
+
 static void fetch_in_order(void) {
     MPI_Win window;
     long one = 1;
@@ -182,7 +252,7 @@ int main(int count, char** arguments) {
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
-               DO(finalize_in_a_nap));
+               DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself));
         MPI_Finalize();
     }
     puts("done");

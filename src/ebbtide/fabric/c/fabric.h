@@ -91,7 +91,8 @@ bool has_buffered_sends(void);
 void replace_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
 int start_in_order(const struct binding* mpi, int count, void** requests);
 void forget_buffered_send(const struct binding* mpi, void** request);
-bool get_accumulate_in_parts(const struct binding* mpi, const intptr_t arguments[12], bool must_complete);
+bool accumulate_in_parts(const struct binding* mpi, const intptr_t arguments[12], bool must_complete);
+int reducible_type(int type, int operation);
 bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */
 
 /* reads.c */
@@ -142,6 +143,7 @@ extern PER_THREAD volatile bool is_napping; /* it has the lock, and has left eve
 void poll_or_rest(void);
 bool poll_or_rest_without_mpi(void); /* returns whether MPI should poll next */
 void note_mpi_at_work(void);
+bool has_mpich_served_itself(void); /* since the last call; in mpich_self.c */
 void after_poll(void); /* without the lock */
 void end_wait(void);
 bool is_known_to_wait(void); /* the thread is within one blocking call, in which nothing has happened since it polled */

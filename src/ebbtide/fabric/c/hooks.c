@@ -1,9 +1,6 @@
 /* The only MPI names that we define. Each passes the call on, and needs no MPI header: every argument is
  * an integer or a pointer, so it can be passed on as one machine word. Fortran's bindings call the PMPI_ names. */
 #include "fabric.h"
-#include <dlfcn.h>
-#include <string.h>
-#include <sys/mman.h>
 
 typedef intptr_t word;
 #define PARAMETERS \
@@ -38,7 +35,7 @@ TEST(Request_get_status) TEST(Parrived)
 /* Nor can it tell one long wait from many calls that each poll once, because they need no other rank. */
 #define BLOCKING(name) BOTH_HOOKS(name, enter_call(), leave_call())
 BLOCKING(Wait) BLOCKING(Waitall) BLOCKING(Waitany) BLOCKING(Waitsome) BLOCKING(Comm_free)
-BLOCKING(Sendrecv) BLOCKING(Sendrecv_replace) BLOCKING(Bsend) BLOCKING(Mrecv) BLOCKING(Scan) BLOCKING(Exscan)
+BLOCKING(Sendrecv) BLOCKING(Sendrecv_replace) BLOCKING(Bsend) BLOCKING(Mrecv)
 BLOCKING(Win_fence) BLOCKING(Win_complete) BLOCKING(Win_wait) BLOCKING(Win_free)
 BLOCKING(Win_unlock) BLOCKING(Win_unlock_all)
 BLOCKING(Win_flush) BLOCKING(Win_flush_all) BLOCKING(Win_flush_local_all)
@@ -73,14 +70,21 @@ static bool enter_collective(const struct binding* mpi, word communicator) {
 #define ENTER(communicator) bool has_entered = enter_collective(mpi, communicator)
 #define LEAVE collective_depth -= has_entered; leave_call()
 #define ALL(name, communicator) BOTH_HOOKS(name, ENTER(communicator), LEAVE)
-ALL(Barrier, a) ALL(Bcast, e) ALL(Reduce, g) ALL(Allreduce, f) ALL(Reduce_scatter, f) ALL(Reduce_scatter_block, f)
-ALL(Gather, h) ALL(Gatherv, i) ALL(Scatter, h) ALL(Scatterv, i) ALL(Allgather, g) ALL(Allgatherv, h)
-ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
+ALL(Barrier, a) ALL(Bcast, e) ALL(Gather, h) ALL(Gatherv, i) ALL(Scatter, h) ALL(Scatterv, i)
+ALL(Allgather, g) ALL(Allgatherv, h) ALL(Alltoall, g) ALL(Alltoallv, i) ALL(Alltoallw, i)
 
 #define LARGE(name, communicator, counts) LARGE_HOOK(name, counts, ENTER(communicator), LEAVE)
-LARGE(Bcast, e, b) LARGE(Reduce, g, c) LARGE(Allreduce, f, c) LARGE(Reduce_scatter_block, f, c)
-LARGE(Gather, h, b | e) LARGE(Scatter, h, b | e)
+LARGE(Bcast, e, b) LARGE(Gather, h, b | e) LARGE(Scatter, h, b | e)
 LARGE(Allgather, g, b | e) LARGE(Alltoall, g, b | e)
+
+#define RETYPE if (mpi->get_status) d = reducible_type(d, e)
+#define REDUCE(name, communicator) \
+    BOTH_HOOKS(name, RETYPE; ENTER(communicator), LEAVE) LARGE_HOOK(name, c, RETYPE; ENTER(communicator), LEAVE)
+REDUCE(Reduce, g) REDUCE(Allreduce, f) REDUCE(Reduce_scatter_block, f) BOTH_HOOKS(Reduce_scatter, RETYPE; ENTER(f), LEAVE)
+BOTH_HOOKS(Scan, RETYPE; enter_call(), leave_call()) BOTH_HOOKS(Exscan, RETYPE; enter_call(), leave_call())
+#define RETYPED(name) BOTH_HOOKS(name, RETYPE, )
+RETYPED(Ireduce) RETYPED(Iallreduce) RETYPED(Ireduce_scatter) RETYPED(Ireduce_scatter_block) RETYPED(Iscan) RETYPED(Iexscan)
+RETYPED(Reduce_local)
 
 /* Under a lock with MPI_MODE_NOCHECK, Open MPI never starts a long transfer. A real shared lock serves as well. */
 enum { OPEN_MPI_NOCHECK = 1, OPEN_MPI_SHARED = 2 };
@@ -93,8 +97,11 @@ LOCK(Win_lock, c, (a = OPEN_MPI_SHARED, c ^= OPEN_MPI_NOCHECK)) LOCK(Win_lock_al
 BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b), leave_call())
 
 #define IN_PARTS(name, has_request) BOTH_HOOKS(name, \
-    if (get_accumulate_in_parts(mpi, (word[]){a, b, c, d, e, f, g, h, i, j, k, l}, has_request)) b = e = i = 0, )
+    if (accumulate_in_parts(mpi, (word[]){a, b, c, d, e, f, g, h, i, j, k, l}, has_request)) b = e = i = 0, )
 IN_PARTS(Get_accumulate, false) IN_PARTS(Rget_accumulate, true)
+#define WITHOUT_RESULT(name) BOTH_HOOKS(name, if (accumulate_in_parts(mpi, (word[]){a, b, c, 0, 0, 0, d, e, f, g, h, i}, false)) b = f = 0, )
+WITHOUT_RESULT(Accumulate) WITHOUT_RESULT(Raccumulate)
+BOTH_HOOKS(Fetch_and_op, if (accumulate_in_parts(mpi, (word[]){a, 1, c, b, 1, c, d, e, 1, c, f, g}, false)) return 0, )
 
 #define HANDLER(owner, kind) BOTH_HOOKS(owner##_create_errhandler, note_handler((void*)a, kind, (int*)b), )
 HANDLER(Comm, OF_A_COMMUNICATOR) HANDLER(File, OF_A_FILE) HANDLER(Win, OF_A_WINDOW)
@@ -105,10 +112,3 @@ BOTH_HOOKS(Startall, if (has_buffered_sends() && b) return start_in_order(mpi, a
 BOTH_HOOKS(Comm_set_attr, before_attribute(mpi, a), ) BOTH_HOOKS(Attr_put, before_attribute(mpi, a), )
 BOTH_HOOKS(Request_free, forget_buffered_send(mpi, (void*)a); see_freed_request_through(mpi); enter_call(), leave_call())
 BOTH_HOOKS(Cancel, if (is_too_late_to_cancel(mpi, (int*)a)) return 0; enter_call(), leave_call())
-
-/* MPICH sends a rank's messages to itself through a file in /dev/shm, which it names after the job and the rank.
- * That file would outlive a kill, and the same rank of another job would silently share it. */
-EXPORT int shm_open(const char* name, int flags, mode_t mode) {
-    if (!strncmp(name, "/mpich_", strlen("/mpich_"))) return memfd_create("mpich", MFD_CLOEXEC);
-    return ((typeof(shm_open)*)bind_call("shm_open", NULL, __builtin_return_address(0))->call)(name, flags, mode);
-}

@@ -67,3 +67,13 @@ EXPORT void MPII_Errhandler_set_cxx(int handle, void* call) {
 #define RENAMED(prefix, what) \
     EXPORT int prefix##X_Delete_error_##what(int error) { return CALL(prefix##_Remove_error_##what, error); }
 RENAMED(MPI, class) RENAMED(MPI, code) RENAMED(MPI, string) RENAMED(PMPI, class) RENAMED(PMPI, code) RENAMED(PMPI, string)
+
+/* MPICH 4.0 goes beyond the standard, and reduces Fortran's characters and integers just as it does those of C. */
+int reducible_type(int type, int operation) {
+    enum { MAX = 0x58000001, LAND = MAX + 4, LOR = MAX + 6, LXOR = MAX + 8, BXOR, CHARACTER = 0x4c00011a, INT8 = 0x4c000137 };
+    static const int integers[][2] = {{0x4c00041b, 0x4c000439}, {0x4c00012d, INT8}, {0x4c00022f, 0x4c000238},
+                                      {0x4c000430, 0x4c000439}, {0x4c000831, 0x4c00083a}}; /* INTEGER, INTEGER1 to 8 */
+    for (size_t i = 0; i < sizeof integers / sizeof *integers; i++)
+        if (type == integers[i][0] && (operation == LAND || operation == LOR || operation == LXOR)) return integers[i][1];
+    return type == CHARACTER && operation >= MAX && operation <= BXOR ? INT8 : type;
+}

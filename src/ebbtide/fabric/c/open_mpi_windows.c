@@ -1,8 +1,8 @@
-/* Open MPI 4 serves windows here by its component `pt2pt`, which its `mpiexec` seldom chooses. It has four faults. */
+/* Open MPI 4 serves windows here by its component `pt2pt`, which its `mpiexec` seldom chooses. It has several faults. */
 #include "fabric.h"
 #include <stdlib.h>
 
-enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 32, COMBINER_NAMED = 0 };
+enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 64 };
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, caller)->call)(__VA_ARGS__)
 
 /* It answers a compare-and-swap with a blocking send, from within a poll and while it holds the window's lock. That
@@ -49,39 +49,58 @@ EXPORT int ompi_osc_base_process_op(void* target, void* packed, size_t size, voi
 
 enum { ORIGIN, RESULT, TARGET, BUFFERS, MOST_RUNS = 128 };
 
-/* Each part has runs of cells that are contiguous in all three buffers, and fits one fragment with their description. */
-static int make_parts(const intptr_t given[12], void* cell, int64_t cell_bytes, void* caller) {
-    void *walkers[BUFFERS], *types[BUFFERS], *places[BUFFERS][MOST_RUNS];
-    void* (*make_walker)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
-    intptr_t whole[BUFFERS][3] = {{given[0], given[1], given[2]}, {given[3], given[4], given[5]}, {0, given[8], given[9]}};
-    struct iovec left[BUFFERS] = {0};
+/* Where the next bytes of a buffer lie. */
+struct walk {
+    void* convertor;
+    struct iovec left;
+};
+
+static size_t run_bytes(struct walk* walk, void* caller) {
+    if (!walk->left.iov_len) CALL(opal_convertor_raw, walk->convertor, &walk->left, &(uint32_t){1}, &(size_t){0});
+    return walk->left.iov_len;
+}
+
+static void pass(struct walk* walk, int64_t bytes, void* caller) {
+    for (size_t step; bytes && (step = smaller(bytes, run_bytes(walk, caller))); bytes -= step)
+        walk->left = (struct iovec){(char*)walk->left.iov_base + step, walk->left.iov_len - step};
+}
+
+/* Each part has runs of cells that are contiguous in all three buffers, and fits one fragment with their description.
+ * A pair with padding is a run of its own, and a part of its own if there is a result. */
+static int make_parts(const intptr_t given[12], void* cell, int64_t cell_bytes, bool is_padded, bool has_origin, void* caller) {
+    void *types[BUFFERS], *places[BUFFERS][MOST_RUNS];
+    void* (*make_convertor)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
+    const intptr_t *origin = given + (has_origin ? 0 : 3), *result = given[5] ? given + 3 : origin;
+    const intptr_t* whole[BUFFERS] = {origin, result, (intptr_t[]){0, given[8], given[9]}};
+    struct walk walks[BUFFERS] = {0};
     int lengths[MOST_RUNS], runs, error = SUCCESS;
     for (int i = 0; i < BUFFERS; i++) {
-        walkers[i] = make_walker(*(int*)mpi_object("opal_local_arch", caller), 0);
-        CALL(opal_convertor_prepare_for_send, walkers[i], whole[i][2], (size_t)(int)whole[i][1], whole[i][0]);
+        walks[i].convertor = make_convertor(*(int*)mpi_object("opal_local_arch", caller), 0);
+        CALL(opal_convertor_prepare_for_send, walks[i].convertor, whole[i][2], (size_t)(int)whole[i][1], whole[i][0]);
     }
     do {
-        int64_t room = FRAGMENT_BYTES / 2;
-        for (runs = 0; runs < MOST_RUNS; runs++) {
+        int64_t room = is_padded && given[5] ? cell_bytes : FRAGMENT_BYTES / 2;
+        for (runs = 0; runs < MOST_RUNS && room >= cell_bytes; runs++) {
             int64_t size = room;
             for (int i = 0; i < BUFFERS; i++) {
-                if (!left[i].iov_len) CALL(opal_convertor_raw, walkers[i], &left[i], &(uint32_t){1}, &(size_t){0});
-                size = smaller(size, left[i].iov_len);
-                places[i][runs] = left[i].iov_base;
+                size = smaller(size, run_bytes(&walks[i], caller));
+                places[i][runs] = walks[i].left.iov_base;
             }
-            if (!(lengths[runs] = size / cell_bytes)) break;
-            for (int i = 0; i < BUFFERS; i++) left[i] = (struct iovec){(char*)left[i].iov_base + size, left[i].iov_len - size};
-            room -= size;
+            if (!size) break;
+            lengths[runs] = is_padded ? 1 : larger(size / cell_bytes, 1);
+            for (int i = 0; i < BUFFERS; i++) pass(&walks[i], lengths[runs] * cell_bytes, caller);
+            room -= lengths[runs] * cell_bytes;
         }
         for (int i = 0; i < BUFFERS; i++) {
             CALL(PMPI_Type_create_hindexed, runs, lengths, places[i], cell, &types[i]);
             CALL(PMPI_Type_commit, &types[i]);
         }
-        if (runs) error = CALL(PMPI_Get_accumulate, NULL, 1, types[ORIGIN], NULL, 1, types[RESULT], given[6], given[7], 1,
-                               types[TARGET], given[10], given[11]);
+        if (runs && given[5]) error = CALL(PMPI_Get_accumulate, NULL, 1, types[ORIGIN], NULL, 1, types[RESULT], given[6], given[7],
+                                           1, types[TARGET], given[10], given[11]);
+        else if (runs) error = CALL(PMPI_Accumulate, NULL, 1, types[ORIGIN], given[6], given[7], 1, types[TARGET], given[10], given[11]);
         for (int i = 0; i < BUFFERS; i++) CALL(PMPI_Type_free, &types[i]);
     } while (runs && !error);
-    for (int i = 0; i < BUFFERS; i++) free(walkers[i]);
+    for (int i = 0; i < BUFFERS; i++) free(walks[i].convertor);
     return error;
 }
 
@@ -94,25 +113,30 @@ static bool is_own_rank(int rank, void* window, void* caller) {
     return rank == own_rank;
 }
 
-/* If a Get_accumulate does not fit one fragment, its target mixes up the packed cells with those of the window.
- * The call is atomic only for each cell, so short ones can take its place. Returns whether they have. */
-bool get_accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bool must_complete) {
-    void *caller = mpi->call, *type = (void*)given[9], *operation = (void*)given[10], *cell;
-    int64_t size, first_cell, extent, true_extent;
-    int rank = given[6], count = given[8], combiner;
-    if (!mpi->open_mpi_world || rank < 0) return false;
-    if (CALL(PMPI_Type_get_envelope, type, &(int){0}, &(int){0}, &(int){0}, &combiner) || combiner == COMBINER_NAMED) return false;
-    CALL(PMPI_Type_size_x, type, &size);
+/* If a Get_accumulate does not fit one fragment, its target mixes up the packed cells with those of the window, as it
+ * does for pairs with padding. If the datatype's description does not fit, any accumulation can be overtaken or lost.
+ * These calls are atomic only for each cell, so short ones can take their place. Returns whether they have.
+ * An Accumulate has no datatype for a result. */
+bool accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bool must_complete) {
+    void *caller = mpi->call, *type = (void*)given[9], *operation = (void*)given[10], *cell = NULL;
+    int64_t size, cell_bytes, first_cell, extent, true_extent;
+    int rank = given[6], count = given[8];
+    if (!mpi->open_mpi_world || rank < 0 || count <= 0 || !type || CALL(PMPI_Type_size_x, type, &size) || !size) return false;
+    if (CALL(ompi_osc_base_get_primitive_type_info, type, &cell, &(uint32_t){0}) || !cell) return false;
+    CALL(PMPI_Type_size_x, cell, &cell_bytes);
+    CALL(PMPI_Type_get_extent, cell, &(int64_t){0}, &extent);
+    bool is_padded = cell_bytes != extent;
+    if (type == cell && !is_padded) return false;
     CALL(PMPI_Type_get_extent, type, &(int64_t){0}, &extent);
     CALL(PMPI_Type_get_true_extent, type, &first_cell, &true_extent);
-    if (!size || !count || (!first_cell && true_extent == size && (count == 1 || extent == size))) return false;
-    if (HEAD_BYTES + CALL(ompi_datatype_pack_description_length, type) + size * count <= FRAGMENT_BYTES) return false;
-    if (CALL(ompi_osc_base_get_primitive_type_info, type, &cell, &(uint32_t){0}) != SUCCESS) return false;
-    if (is_own_rank(rank, (void*)given[11], caller) || operation == mpi_object("ompi_mpi_op_no_op", caller)) return false;
-    CALL(PMPI_Type_size_x, cell, &size);
-    CALL(PMPI_Type_get_extent, cell, &(int64_t){0}, &extent);
-    if (size != extent) die(ENOTSUP, "under Open MPI, an MPI_Get_accumulate of over 8 KB of pairs needs a target without gaps");
-    if (make_parts(given, cell, size, caller) || (must_complete && CALL(PMPI_Win_flush, rank, given[11])))
-        die(EINVAL, "a part of an MPI_Get_accumulate has failed");
+    bool has_origin = operation != mpi_object("ompi_mpi_op_no_op", caller);
+    bool has_gaps = first_cell || true_extent != size || (count != 1 && extent != size);
+    int64_t bytes = HEAD_BYTES + CALL(ompi_datatype_pack_description_length, type);
+    if (given[5] && has_origin && has_gaps) bytes += size * count;
+    if ((bytes <= FRAGMENT_BYTES && !(is_padded && has_origin)) || is_own_rank(rank, (void*)given[11], caller)) return false;
+    if (cell == mpi_object("ompi_mpi_short_int", caller) && has_origin && operation != mpi_object("ompi_mpi_op_replace", caller))
+        die(ENOTSUP, "Open MPI accumulates MPI_SHORT_INT wrongly");
+    if (make_parts(given, cell, cell_bytes, is_padded, has_origin, caller) || (must_complete && CALL(PMPI_Win_flush, rank, given[11])))
+        die(EINVAL, "a part of an accumulation has failed");
     return true;
 }

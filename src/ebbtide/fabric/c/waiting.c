@@ -143,7 +143,7 @@ static void take_turn(bool is_in_mpi) {
     }
     if (clock_enter() && !open_direct_receives) end_wait(); /* a direct wait needs no inferring */
     skips_yield = is_in_mpi && !is_threaded && !test_depth;
-    bool is_fruitless = !has_news() && !progress();
+    bool is_fruitless = !has_news() && !progress() && !(is_in_mpi && has_mpich_served_itself());
     if (!is_fruitless || rest(is_in_mpi, is_repeated)) end_wait();
     int64_t time_ns = clock_leave(is_fruitless);
     if (wait.polls == 1) wait.began_ns = time_ns;
