@@ -48,8 +48,7 @@ Any other id gives `ESRCH`, as in a namespace. Before, it went to the kernel as 
 the new host. `getppid` had also changed silently at a move, which a watchdog takes for its parent's death.
 
 `/proc` could not be left out. `while ps -p $solver` would end at the first move, and the script would go on with half a result. So listings are rewritten,
-and `stat`, `status` and `children` are opened as translated copies. Rewriting each `read` would keep those fresh, but every read of the rank would stop.
-That price is paid only by a rank that has a `signalfd`.
+and `stat`, `status` and `children` are opened as translated copies. Reads of their descriptors stop, which [keeps them fresh](bugs/start-time-changes-at-a-move.md).
 
 Left out: the ids in a socket's credentials and in `/proc/locks`, and mutexes whose words the kernel reads. A script that runs `ps` without a pause is nearly
-always in the middle of a listing on a busy host, and was refused 50 times in a row.
+always in the middle of a listing on a busy host, so [a save lets it finish](bugs/reader-of-proc-is-not-saved.md).

@@ -1,6 +1,6 @@
 # A script that runs `ps` without a pause is hardly ever saved
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model), from what [the design](../plain-mode.md) admits. It has been reproduced.
 
@@ -8,6 +8,12 @@ Status: open
 
 **Cause.** A rank cannot be saved while it lists `/proc`, or has a file open there. Plain mode makes `ps` so slow that this is nearly always so.
 
-**No fix was tried.** The kernel does not show the text that it holds for a half-read file, and a position in `/proc` is the host's process id. The rank could be run on to its next `close` instead.
+**Fix.** A freeze for a save lets a process that has something open in `/proc` or `/sys` run on, for up to 2 s, while the others stand still. So `ps` ends, and no other starts.
+A file about the host, such as `/proc/meminfo`, is opened again by name if its position is 0. On a host with 800 processes, plain mode then refused 1 of 30 saves, against 28.
+Namespaces refused 3, against 10. Those were amid `/sys`, which that first version did not wait for (one run each).
 
-**Test.** `tests/known_issues/test_ranks.py`.
+**Cost.** A save that is refused for a file that stays open now takes 2 s.
+
+**Still open.** A file that is kept open and is about a process, or whose position is not 0. The kernel does not show the text that it holds for a half-read file, and reading the rest would take it from the rank.
+
+**Test.** `test_a_rank_is_saved_though_it_starts_one_reader_of_proc_after_another` and the test before it. What is open is in `tests/known_issues/test_ranks.py`.

@@ -1,6 +1,6 @@
 # After a move, psutil took a rank's processes for others
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A `psutil.Process` that was kept from before a move said that its process was gone, and the job failed.
 
@@ -8,8 +8,11 @@ Status: partly fixed
 
 **Fix.** The image has that time, and the tracer hands out a corrected copy of the file. Setting the time namespace back was rejected, since the rank's clocks would go back with it.
 
-**Cost.** After a move every `open` stops at the tracer. That is new only for a Python job in a shared directory.
+**A regression.** The copy was as of its opening, so a `stat` that was kept open showed old counters. In plain mode that also held for `status` and `children`.
+Now reads of that descriptor and its duplicates stop, and one from the start writes the copy anew, as the kernel does with its own text. An image says which file a copy shows.
+Reading the real file and correcting the result was rejected, since a read can end within the field.
 
-**Still open.** The copy is as of its opening. So a restored process's `stat` that is kept open and read again shows the old counters, as it already did in plain mode.
+**Cost.** After a move every `open` stops at the tracer. That is new only for a Python job in a shared directory. Reading a restored process's `stat` takes 520 to 760 µs, against 400 to 410.
+A filter cannot be taken back, so any later read of that descriptor's number takes 50 to 57 µs, against under 1, until the next move (three runs each).
 
-**Test.** `tests/programs/test_start_time.py`, and `test_old_and_new_processes_keep_their_start_times`. What is open is in `tests/known_issues/test_moves.py`.
+**Test.** `tests/programs/test_start_time.py`, `test_old_and_new_processes_keep_their_start_times` and `test_a_stat_file_that_is_kept_open_after_a_move_shows_new_figures`.

@@ -24,13 +24,3 @@ async def test_a_rank_does_not_load_another_hosts_version_of_a_library(tmp_path)
 async def test_the_count_of_page_faults_goes_on_after_a_move():
     before = "page = mmap.mmap(-1, 4096)\nfor _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)"
     await expect_no_difference(before, "print(resource.getrusage(resource.RUSAGE_SELF).ru_minflt >= 30_000)")
-
-
-@known("a moved process opens a copy, which has its old start time")
-async def test_a_stat_file_that_is_kept_open_after_a_move_shows_new_figures():
-    after = """
-first = os.pread(stat := os.open("/proc/self/stat", 0), 999, 0)
-libc.prctl(15, b"renamed")
-print(os.pread(stat, 999, 0) != first)
-"""
-    await expect_no_difference("", after)

@@ -81,9 +81,9 @@ def test_a_script_may_run_a_tool_that_is_linked_to_mpi_with_no_environment(progr
         raise
 
 
-@known("an open file in /proc has a state that cannot be read")
-async def test_a_rank_is_saved_while_it_reads_proc_as_ps_does():
-    async with Run("/bin/sh", "-c", "exec 3< /proc/uptime; echo ready; exec sleep 1000") as rank:
+@known("the kernel does not show the text that it holds for a half-read file")
+async def test_a_rank_is_saved_while_it_keeps_a_file_in_proc_that_it_has_begun_to_read():
+    async with Run("/bin/sh", "-c", "exec 3< /proc/meminfo; read total <&3; echo ready; exec sleep 1000") as rank:
         await rank.until_printed()
         with suppress(Unsavable):
             await rank.save()

@@ -9,9 +9,10 @@ import time
 import pytest
 
 from ebbtide.base import linux
-from ebbtide.snapshot import head, known_files, sources
+from ebbtide.snapshot import head, known_files, rank, sources, timers, tracer
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
+from ebbtide.snapshot.ptrace import Task
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.sources import LARGEST_HASHED_INPUT_BYTES
 from tests.conftest import eventually
@@ -207,3 +208,82 @@ async def test_old_and_new_processes_keep_their_start_times(mode):
         await run.until_printed()
         await run.move()
         await run.finish()
+
+
+KEEPS_STAT_OPEN = """
+import signal, subprocess
+def name_and_start(text): return text.split()[1].decode(), text.split()[21]
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+_, start = name_and_start(open("/proc/self/stat", "rb").read())
+child = subprocess.Popen(["sleep", "1000"])
+print("first", flush=True)
+signal.sigwait([signal.SIGUSR1])
+stat, childs = os.dup(os.open("/proc/self/stat", 0)), os.open(f"/proc/{child.pid}/stat", 0)
+def check(name):
+    libc.prctl(15, name.encode())
+    assert name_and_start(os.read(stat, 999)) == (f"({name})", start)
+    libc.prctl(15, b"later")
+    os.lseek(stat, 0, 0)
+    begun = os.read(stat, 1)
+    libc.prctl(15, b"last")
+    assert name_and_start(begun + os.read(stat, 999)) == ("(later)", start) and not os.read(stat, 999)
+    assert name_and_start(os.pread(stat, 999, 0)) == ("(last)", start)
+    os.lseek(stat, 0, 0)
+check("once")
+"""
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_stat_file_that_is_kept_open_after_a_move_shows_new_figures(mode):
+    after = """
+check("twice"), child.kill(), child.wait()
+try: os.read(childs, 999)
+except ProcessLookupError: print("gone")
+"""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=KEEPS_STAT_OPEN, after=after), mode=mode) as run:
+        await run.until_printed(b"first")
+        await run.move()
+        run.rank.signal(signal.SIGUSR1)
+        await run.until_printed()
+        await run.move()
+        assert await run.finish() == "first\ngone"
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_rank_is_saved_while_it_has_a_file_in_proc_open_that_it_has_yet_to_read(mode):
+    script = 'exec 3< /proc/meminfo; echo ready; until [ -e "$GATE" ]; do sleep 0.02; done; head -c 8 <&3'
+    async with Run("/bin/sh", "-c", script, mode=mode) as run:
+        await run.until_printed()
+        await run.move()
+        assert await run.finish() == "MemTotal"
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_rank_is_saved_though_it_starts_one_reader_of_proc_after_another(mode, monkeypatch):
+    monkeypatch.setattr(rank, "READING_S", 1000)
+    monkeypatch.setattr(tracer, "FREEZE_WITHIN_S", 1000)
+    script = 'until [ -e "$GATE" ]; do (exec 3< /proc/self/stat; echo ready; sleep 0.2; ps -p $$) || exit; done'
+    async with Run("/bin/sh", "-c", script, mode=mode) as run:
+        for _ in range(3):
+            run.output = b""
+            await run.until_printed()
+            await run.move()
+        await run.finish()
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+@pytest.mark.parametrize("is_an_old_kernel", [False, True])
+async def test_a_restore_does_not_stop_for_each_timer_that_was_deleted(mode, is_an_old_kernel, monkeypatch):
+    before = """
+def create(): return libc.syscall(222, 1, None, ctypes.byref(made := ctypes.c_int())) or made.value
+first = create()
+for _ in range(5000): libc.syscall(226, create())
+last = create()
+"""
+    after = "print(first, last, create(), [libc.syscall(226, each) for each in (first, 7, last)])"
+    calls, call = [], Task.call
+    monkeypatch.setattr(Task, "call", lambda *arguments: calls.append(arguments) or call(*arguments))
+    if is_an_old_kernel:
+        monkeypatch.setattr(timers, "_PR_TIMER_CREATE_RESTORE_IDS", -1)
+    assert await printed(before, after, calls.clear, mode=mode) == "0 5001 5002 [0, -1, 0]"
+    assert len(calls) < 1000

@@ -291,7 +291,7 @@ class Resident:
         async def pause() -> None:
             if self._household.core.is_paused and self.process:
                 with suppress(SnapshotError):  # the kernel then shares the core out
-                    await self.process.freeze()
+                    await self.process.freeze(to_save=False)
 
         self.active_s()
         if self._household.core.is_paused:

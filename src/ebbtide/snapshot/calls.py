@@ -21,11 +21,11 @@ from ebbtide.snapshot import (
     plain,
     plain_ids,
     printing,
+    proc_copies,
     processors,
     remapping,
     robust_mutexes,
     seccomp,
-    start_times,
     table,
     timers,
     withheld,
@@ -69,7 +69,8 @@ def filter_for(tree: Tree) -> bytes:
         stops += [
             cpu_time.stops(tree),
             processors.stops(tree),
-            dict.fromkeys([*remapping.CALLS, *start_times.CALLS, *tree.restored_stops], ALWAYS),
+            proc_copies.USES if tree.holds_proc_copies else {},
+            dict.fromkeys([*remapping.CALLS, *proc_copies.OPENS, *tree.restored_stops], ALWAYS),
         ]
     if tree.setup.before_process_end:
         stops.append({"exit_group": ALWAYS})
@@ -117,6 +118,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     tree.may_have_rare_flags |= seccomp.holds(_RARE_FLAGS.get(name, ()), arguments)
     if map_origins.on_call(tree, task, name, registers):
         return None
+    if tree.restored and seccomp.holds(proc_copies.USES.get(name, ()), arguments):
+        proc_copies.on_use(tree, task, name, registers)
     if name in remapping.CALLS:
         return remapping.on_call(task, registers)
     if name in timers.STOPS:
@@ -164,8 +167,8 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         plain.on_call(tree, task, name, registers, paths)
     elif redirected := {path.argument: tree.view.inside(path.host) for path in paths if path.is_redirected}:
         plain.rewrite_paths(tree, task, name, registers, paths, redirected)
-    elif name in start_times.CALLS:
-        start_times.on_open(tree, task, registers, paths[0])
+    elif name in proc_copies.OPENS:
+        proc_copies.on_open(tree, task, registers, paths[0])
 
 
 def _bind_at_home(tree: Tree, path: NamedPath) -> None:

@@ -271,15 +271,10 @@ class Capture:
         return found
 
     def _thread(self, task: Task) -> Thread:
-        registers, rseq = task.registers(), task.rseq()
+        task.abort_sequence()
         if (policy := os.sched_getscheduler(task.tid)) not in (os.SCHED_OTHER, os.SCHED_BATCH, os.SCHED_IDLE):
             raise Unsavable(cause=Refusal.SCHEDULING)
-        if rseq[0] and (section := task.read_words(rseq[0] + 8, 1)[0]):
-            _, start, length, abort = task.read_words(section, 4)
-            if start <= registers.ip < start + length:  # the kernel would abort it, but for the calls made here
-                registers.ip = abort
-                task.set_registers(registers)
-        if (saved := interrupted.for_image(task, registers)) is None:
+        if (saved := interrupted.for_image(task, task.registers())) is None:
             raise Unsavable("a thread is in a sleep that was restarted unseen", Refusal.BUSY)
         return Thread(
             id=self._inner_id(task.tid),
@@ -287,7 +282,7 @@ class Capture:
             vector_registers=task.vector_registers(),
             unfinished=task.unfinished and msgspec.structs.replace(task.unfinished),
             mask=task.mask(),
-            rseq=rseq,
+            rseq=task.rseq(),
             robust_list=task.robust_list(),
             name=procfs.read_bytes(f"/proc/{task.tid}/comm")[:-1],
             nice=os.getpriority(os.PRIO_PROCESS, task.tid),

@@ -69,6 +69,7 @@ class NamelessFile(Struct):
     inode: tuple[int, int] | None = None  # as the rank knows it
     attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
     may_be_sealed: bool = False
+    label: str = ""  # if it is one of the `proc_copies`
 
 
 class HomeEntry(Struct, array_like=True):

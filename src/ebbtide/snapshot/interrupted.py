@@ -13,10 +13,11 @@ argument, and begins again with the call. The tracer therefore interrupts such a
 import errno
 import socket
 import struct
+import termios
 import time
 from contextlib import suppress
 
-from ebbtide.snapshot import clocks, seccomp, table, transfers
+from ebbtide.snapshot import clocks, seccomp, transfers
 from ebbtide.snapshot.head import Unfinished
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When, has_any
@@ -56,32 +57,64 @@ _UNCOUNTED: dict[str, When] = {
     "clock_nanosleep": [[Test(0, _WALL_CLOCKS), Test(1, [0]), Test(3, [0])]],
     "futex": [[Test(1, [0], 0x7F), has_any(3, 0xFFFFFFFF), Test(5, [STUB_MARK], negated=True)]],
 }
-_FROM_128_MS, _SIGN = 0x7FFFFF80, 1 << 31
-_MOST_TIMED_SOCKETS, _MOST_STOPPING_CALLS = 32, 400  # the kernel limits the length of a process's filters
+_SIGN = 1 << 31
+_SETS_A_TIMEOUT: dict[str, When] = {
+    "setsockopt": [[Test(1, [socket.SOL_SOCKET]), Test(2, list(_TIMED_BY))]],
+    "ioctl": [[Test(1, [termios.TCSETS, termios.TCSETSW, termios.TCSETSF, *range(0x402C542B, 0x402C542E)])]],  # TCSETS2
+}
+_VTIME_AT = 17 + termios.VTIME  # in the kernel's `termios`
+# Any descriptor of any process may lead to the socket or terminal that has a timeout.
+_MAY_TIME_OUT: dict[str, When] = {
+    name: [[Test(transfers.FLAGS[name], [0], socket.MSG_DONTWAIT)]] if name in transfers.FLAGS else seccomp.ALWAYS
+    for names in _TIMED_BY.values()
+    for name in names
+}
 
 
 def stops(tree: Tree) -> list[dict[str, When]]:
-    waits: dict[str, When] = {"setsockopt": [[Test(1, [socket.SOL_SOCKET]), Test(2, list(_TIMED_BY))]]}
-    waits |= {name: [[has_any(at, _FROM_128_MS), Test(at, [0], _SIGN)]] for name, at in _MILLISECONDS.items()}
+    waits: dict[str, When] = {
+        name: [[has_any(at, _SIGN - 1), Test(at, [0], _SIGN)]] for name, at in _MILLISECONDS.items()
+    }
     for name in "rt_sigtimedwait", "epoll_pwait2":
         waits[name] = [[has_any(_TIMESPECS[name], 0xFFFFFFFF)]]
-    on_these: When = [[Test(0, tree.timed_sockets[:_MOST_TIMED_SOCKETS])]]
-    timed = (
-        name for names in _TIMED_BY.values() for name in names if table.treatment(name) is table.Treatment.HARMLESS
-    )
-    sleeps = _UNCOUNTED if tree.marks_its_readings else {}
-    return [waits, sleeps, dict.fromkeys(timed if tree.timed_sockets else (), on_these)]
+    return [
+        waits,
+        _SETS_A_TIMEOUT,
+        _UNCOUNTED if tree.marks_its_readings else {},
+        _MAY_TIME_OUT if tree.has_timeouts else {},
+    ]
 
 
 def on_call(tree: Tree, task: Task, registers: Registers) -> bool:
-    """At every call that the filter stops. Returns whether the tracer is done with it: it sleeps, or is put off."""
+    """At every call that the filter stops. Returns whether the tracer is done with it."""
+
+    def note_timeout(_: int) -> None:
+        if any(task.read(arguments[2] + _VTIME_AT, 1) if name == "ioctl" else task.read(arguments[3], 16)):
+            tree.has_timeouts = True
+            interrupt_overdue(tree)
+
     task.entered = (registers.number, *(arguments := registers.arguments)), tree.offsets.now_ns()
-    if seccomp.holds(_UNCOUNTED.get(CALL_NAMES[registers.number], ()), arguments):
-        return True
-    if registers.number != CALL_NUMBERS["setsockopt"] or len(task.process.stopping_calls) > _MOST_STOPPING_CALLS:
-        return False
-    names = _TIMED_BY.get(as_int(arguments[2]), ())
-    return not task.refusal and seccomp.stop_from_now_on(task, registers, names, arguments[0] & 0xFFFFFFFF)
+    if sets_one := seccomp.holds(_SETS_A_TIMEOUT.get(name := CALL_NAMES[registers.number], ()), arguments):
+        task.if_it_succeeds(note_timeout)
+    return sets_one or seccomp.holds(_UNCOUNTED.get(name, ()), arguments)
+
+
+def is_overdue(tree: Tree, task: Task) -> bool:
+    """Whether the tracer must interrupt it: its timeout has passed, or it has yet to `heed_timeouts`."""
+    return task.is_overdue or _is_heedless(tree, task)
+
+
+def _is_heedless(tree: Tree, task: Task) -> bool:
+    return tree.has_timeouts and not (task.process.heeds_timeouts or task.vforked or task.suspended or task.held)
+
+
+def heed_timeouts(tree: Tree, task: Task) -> None:
+    """At a stop outside any call. Once the rank has set a timeout, the calls that it may end stop at their start."""
+    if _is_heedless(tree, task):
+        task.process.heeds_timeouts = True
+        task.abort_sequence()
+        with suppress(OSError):  # it has a filter of its own, or no room for the stub, and so cannot be saved
+            seccomp.stop_once_thawed(task, _MAY_TIME_OUT)
 
 
 def on_stop(task: Task, offsets: clocks.Offsets, signal: int = 0) -> None:
@@ -105,7 +138,7 @@ def on_stop(task: Task, offsets: clocks.Offsets, signal: int = 0) -> None:
 
 def interrupt_overdue(tree: Tree) -> None:
     for task in tree.tasks.values():
-        if task.is_overdue:
+        if is_overdue(tree, task):
             with suppress(ProcessLookupError):
                 task.interrupt()
 

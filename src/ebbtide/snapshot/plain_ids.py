@@ -41,7 +41,7 @@ _FCNTL_GIVES_ID_AT = {_F_GETLK: 24, _F_OFD_GETLK: 24, _F_GETOWN_EX: 4}
 _SENDER_AT, _SIGNALFD_SENDER_AT = 16, 12
 _SI_USER, _SI_TKILL, _CHILD_CODES = 0, -6, range(1, 7)
 _ENTRY = struct.Struct("=16sHB")  # of a folder: its inode and offset, its size and its kind; the name follows
-_SHOWS_IDS = re.compile(r"/proc/\d+(?:/task/\d+)?/(stat|status|children)")
+SHOWS_IDS = re.compile(r"/proc/\d+(?:/task/\d+)?/(stat|status|children)")
 _LISTS_IDS = re.compile(r"/proc(/\d+/task)?")
 _STATUS_IDS = re.compile(r"^(Tgid|Pid|PPid|NStgid|NSpid|NSpgid|NSsid):.*", re.M)
 
@@ -103,26 +103,19 @@ def translate_event(tree: Tree, event: bytes) -> bytes:
     return SIGNAL_EVENT.pack(value, number, how, tree.host_id(thread) if how == SIGEV_THREAD_ID else thread)
 
 
-def translated_copy(tree: Tree, task: Task, path: str) -> str | None:
-    """For a file in /proc that shows ids, as `ps` reads them: a copy for the task to open in its place."""
-    if not (found := _SHOWS_IDS.fullmatch(path)):
-        return None
+def translated(tree: Tree, path: str) -> str:
+    """The text of a file in /proc that `SHOWS_IDS`, as `ps` reads them."""
 
     def translate(text: str, count: int = 0) -> str:
         return re.sub(r"\d+", lambda number: str(tree.inner_id(int(number[0]))), text, count=count)
 
-    try:
-        text = procfs.read(path)
-    except (FileNotFoundError, ProcessLookupError):
-        return None
-    if found[1] == "status":
-        text = _STATUS_IDS.sub(lambda line: translate(line[0]), text)
-    elif found[1] == "stat":  # the id, the name in brackets, the state, the parent, the group and the session
+    text = procfs.read(path)
+    if path.endswith("status"):
+        return _STATUS_IDS.sub(lambda line: translate(line[0]), text)
+    if path.endswith("stat"):  # the id, the name in brackets, the state, the parent, the group and the session
         start, _, rest = start_times.corrected(tree, int(text.split()[0]), text).rpartition(")")
-        text = f"{translate(start, 1)}){translate(rest, 3)}"
-    else:
-        text = translate(text)
-    return start_times.copy_to_open(tree, task, text)
+        return f"{translate(start, 1)}){translate(rest, 3)}"
+    return translate(text)
 
 
 def _translate_arguments(tree: Tree, task: Task, name: str, registers: Registers) -> None:

@@ -4,6 +4,7 @@ import functools
 import itertools
 import os
 import re
+from contextlib import suppress
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -79,6 +80,23 @@ def processor_class() -> str:
 def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:
     words = read_bytes(f"/proc/{tid}/fdinfo/{descriptor}").split(None, 4)
     return int(words[1]), int(words[3], 8)
+
+
+def can_be_opened_again(tid: int, descriptor: int) -> bool:
+    """Whether this is a file in /proc about the host, for which the kernel holds no half-read text."""
+    is_the_hosts = re.match(r"/proc/\D", os.readlink(link := f"/proc/{tid}/fd/{descriptor}"))
+    return bool(is_the_hosts) and os.path.isfile(link) and not position_and_flags(tid, descriptor)[0]
+
+
+def is_read_by(tid: int) -> bool:
+    """Whether the task has anything else open in /proc or /sys."""
+    for number in map(int, os.listdir(f"/proc/{tid}/fd")):
+        with suppress(FileNotFoundError):  # another thread has closed it
+            if re.match(r"/proc(/|$)", os.readlink(f"/proc/{tid}/fd/{number}")) and not can_be_opened_again(
+                tid, number
+            ):
+                return True
+    return False
 
 
 def areas(pid: int) -> list[Area]:

@@ -160,6 +160,7 @@ class ProcessNotes(Struct):
     lost_program: int | None = None  # the tracer's descriptor for it; see `lost_programs`
     program_copy: Path | None = None  # that it is about to execute
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
+    heeds_timeouts: bool = False  # see `interrupted`
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
@@ -171,7 +172,9 @@ class ProcessNotes(Struct):
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
 
     def forked(self) -> "ProcessNotes":
-        return ProcessNotes(self.program, self.lost_program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
+        child = ProcessNotes(self.program, self.lost_program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
+        child.heeds_timeouts = self.heeds_timeouts
+        return child
 
     def on_exec(self) -> None:
         if self.program_copy:
@@ -486,6 +489,14 @@ class Task:
         if failed(result):
             raise call_error(name, -result)
         return result
+
+    def abort_sequence(self) -> None:
+        """The kernel would abort a restartable sequence that a stop interrupts, but not if the task is borrowed."""
+        if (at := self.rseq()[0]) and (section := self.read_words(at + 8, 1)[0]):
+            (_, start, length, abort), registers = self.read_words(section, 4), self.registers()
+            if start <= registers.ip < start + length:
+                registers.ip = abort
+                self.set_registers(registers)
 
     @contextmanager
     def borrowed(self) -> Iterator[None]:

@@ -35,6 +35,7 @@ from ebbtide.snapshot.untraced import Untraced
 
 _T = TypeVar("_T")
 _WAKE_EVERY_S = 0.05
+READING_S = 2.0  # for this long a reader of /proc, such as `ps`, may run on, since it cannot be saved amid that
 
 
 class Captured(Struct, frozen=True):
@@ -142,11 +143,11 @@ class Rank:
             return await asyncio.to_thread(Capture(self._tracer().tree).take_sample)
         return None
 
-    async def freeze(self) -> None:
+    async def freeze(self, to_save: bool = True) -> None:
         """Stops every thread. After `Unsavable` the rank runs on. It does nothing to a rank that is frozen or gone."""
         if isinstance(keeper := self._keeper, Untraced):
             return keeper.freeze()
-        frozen = asyncio.wrap_future(order := keeper.order(keeper.freeze))
+        frozen = asyncio.wrap_future(order := keeper.order(lambda: keeper.freeze(READING_S * to_save)))
         _wake_until_done(keeper.tree, order, first=True)
         with suppress(RankGone):
             await frozen

@@ -130,10 +130,11 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.prints_freely = all(_prints_to_its_worker(head, process) for process in head.processes)
     tree.view.aliases = {os.fsdecode(alias): os.fsdecode(inside) for alias, inside in head.aliases.items()}
     tree.view.has_own_ids, tree.id_share = tree.plain, range(*head.id_share)
-    tree.timed_sockets = sockets.with_timeouts(head)
+    tree.has_timeouts = sockets.have_timeouts(head)
     tree.marks_its_readings = head.marks_its_readings
     if any(lost_programs.source(process, stand_ins) for process in head.processes):
         tree.restored_stops.append("execve")
+    tree.holds_proc_copies = any(file.label for file in head.nameless)
     tree.tick_offset = head.ticks - syscall("times")
     masks = (file.state.mask for file in head.open_files if isinstance(file.state, SignalFd))
     if any(tree.plain or mask & own_kills.ENDING_MASK for mask in masks):
@@ -248,14 +249,7 @@ def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
 
 
 def _timers(tree: Tree, leader: Task, process: Process) -> None:
-    for number in range(max(process.timers, default=-1) + 1):  # the kernel counts their ids upwards
-        if timer := process.timers.get(number):
-            event = plain_ids.translate_event(tree, timer.event) if tree.plain else timer.event
-            stub.call(leader, "timer_create", timer.clock, event, stub.DATA_AT)
-            timers.arm(tree, leader, number, timer)
-        else:
-            leader.call("timer_create", clocks.MONOTONIC, 0, stub.DATA_AT)
-            leader.call("timer_delete", number)
+    timers.restore(tree, leader, process.timers)
     for which, left in enumerate(process.interval_timers):
         if any(left):
             stub.call(leader, "setitimer", which, clocks.rearmed(left) if which == signal.ITIMER_REAL else left, 0)

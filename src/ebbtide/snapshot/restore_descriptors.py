@@ -197,7 +197,7 @@ class OpenFiles:
             folder = Path(view.outside(os.fsdecode(nameless.folder)))
             with suppress(OSError):
                 return os.open(next(filter(Path.is_dir, [folder, *folder.parents])), os.O_TMPFILE | os.O_RDWR, 0o600)
-        descriptor, path = tempfile.mkstemp(dir=view.home)
+        descriptor, path = tempfile.mkstemp(prefix=nameless.label, dir=view.home)
         os.unlink(path)
         return descriptor
 

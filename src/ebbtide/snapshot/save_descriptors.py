@@ -154,7 +154,7 @@ class DescriptorReader:
         return PipeEnd(key)
 
     def _file(self, held: _Held) -> RegularFile:
-        if held.name in DEVICES:
+        if held.name in DEVICES or procfs.can_be_opened_again(held.task.tid, held.number):
             return RegularFile(Named(held.name.encode()), 0)
         match stat.S_IFMT(held.status.st_mode):
             case stat.S_IFCHR | stat.S_IFBLK:

@@ -74,16 +74,14 @@ def holds(when: When, arguments: Sequence[int]) -> bool:
     )
 
 
-def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str], descriptor: int | None = None) -> bool:
+def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> bool:
     """Gives the task's process a second filter, with which these calls stop. False if it has that already.
 
     The call that the task is entering is turned into the one that adds the filter. The task then makes its own again.
-    With a `descriptor`, only the calls that have it as their first argument stop.
     """
-    keys = {name if descriptor is None else f"{name}({descriptor})" for name in names}
-    if task.process.stopping_calls >= keys:
+    if not (keys := _lacks(task, stops := dict.fromkeys(names, ALWAYS))):
         return False
-    number, code = registers.number, _stopping(names, ALWAYS if descriptor is None else [[Test(0, [descriptor])]])
+    number, code = registers.number, _stopping(stops)
     at = registers.below_stack(16 + len(code))
 
     def call_again(after: Registers) -> None:
@@ -99,18 +97,24 @@ def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str], des
     return True
 
 
-def stop_once_thawed(task: Task, names: Sequence[str]) -> None:
-    """As `stop_from_now_on`, for a frozen task that can make calls for the tracer."""
-    if not task.process.stopping_calls.issuperset(names):
-        task.write(stub.DATA_AT, code := _stopping(names))
-        header = struct.pack("HQ", len(code) // 8, stub.DATA_AT)
-        if stub.call(task, "seccomp", SET_MODE_FILTER, SPEC_ALLOW | _ALL_THREADS, header):
-            raise PermissionError("a thread has a seccomp filter of its own")
-        task.process.stopping_calls |= set(names)
+def stop_once_thawed(task: Task, stops: Mapping[str, When]) -> None:
+    """As `stop_from_now_on`, for a task that is stopped outside any call."""
+    if keys := _lacks(task, stops):
+        with task.borrowed():
+            stub.plant(task)
+            task.write(stub.DATA_AT, code := _stopping(stops))
+            header = struct.pack("HQ", len(code) // 8, stub.DATA_AT)
+            if stub.call(task, "seccomp", SET_MODE_FILTER, SPEC_ALLOW | _ALL_THREADS, header):
+                raise PermissionError("a thread has a seccomp filter of its own")
+        task.process.stopping_calls |= keys
 
 
-def _stopping(names: Sequence[str], when: When = ALWAYS) -> bytes:
-    tests = [instruction for name in names for instruction in _for_call(name, when)]
+def _lacks(task: Task, stops: Mapping[str, When]) -> set[str]:
+    return {f"{name}{when}" for name, when in stops.items()} - task.process.stopping_calls
+
+
+def _stopping(stops: Mapping[str, When]) -> bytes:
+    tests = [instruction for name, when in stops.items() for instruction in _for_call(name, when)]
     return _assemble([(_LOAD, 0, 0, _NUMBER_AT), *tests, _return(_ALLOW)])
 
 

@@ -102,13 +102,9 @@ def restore(ends: Iterable[SocketEnd], made: dict[int, socket.socket]) -> None:
             made[end.id].shutdown(end.shut - 1)
 
 
-def with_timeouts(head: Head) -> list[int]:
-    """The numbers under which processes hold such sockets."""
-    held = (
-        (each.number, head.open_files[each.file].state) for process in head.processes for each in process.descriptors
-    )
-    options = ((number, state.options) for number, state in held if isinstance(state, SocketEnd | Listener))
-    return sorted({number for number, values in options if any(any(values.get(which, b"")) for which in _TIMEOUTS)})
+def have_timeouts(head: Head) -> bool:
+    options = (file.state.options for file in head.open_files if isinstance(file.state, SocketEnd | Listener))
+    return any(any(values.get(which, b"")) for values in options for which in _TIMEOUTS)
 
 
 def set_options(made: socket.socket, options: dict[int, bytes]) -> None:

@@ -16,7 +16,7 @@ from functools import cache
 
 import numpy as np
 
-from ebbtide.snapshot import known_files, pages, procfs, runs, stub
+from ebbtide.snapshot import known_files, pages, proc_copies, procfs, runs, stub
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_calls import present_name
 from ebbtide.snapshot.head import Given, Head, KnownFile, Named, Nameless, NamelessFile, Source, Span, Stored
@@ -72,7 +72,7 @@ class Sources:
             file.may_get_name = bool(_NEVER_NAMED.search(name)) and not had_name
             if not name.startswith("/memfd:"):
                 file.folder = os.fsencode(os.path.dirname(self._tree.view.read_proc_link(link)))
-            file.attributes = stat.S_IMODE(status.st_mode), status.st_mtime_ns
+            file.attributes, file.label = (stat.S_IMODE(status.st_mode), status.st_mtime_ns), proc_copies.label(name)
         return source
 
     def foresee_input(self, pid: int, number: int) -> None:

@@ -1,7 +1,8 @@
-"""Reads POSIX timers. The kernel tells only the time left, and not what it was set for or how often it has run out."""
+"""Saves and restores POSIX timers. The kernel tells the time left, but not what one was set for, or its overruns."""
 
 import struct
 import time
+from contextlib import suppress
 
 from ebbtide.snapshot import clocks, plain_ids, procfs, stub
 from ebbtide.snapshot.errors import Unsavable
@@ -14,6 +15,8 @@ from ebbtide.snapshot.tree import Tree
 ABSOLUTE = 1
 STOPS: dict[str, When] = {"timer_settime": ALWAYS}
 _SIGEV_NONE, _SI_TIMER = 1, -2
+_PR_TIMER_CREATE_RESTORE_IDS, _IDS_AT_ONCE = 77, 2000
+_CREATE: stub.Call = "timer_create", clocks.MONOTONIC, 0, stub.ANSWER
 _SIGNAL = struct.Struct("i4xi4xii")  # its number and code, the timer's id, and its overruns
 
 
@@ -45,6 +48,23 @@ def save(tree: Tree, leader: Task, timer: procfs.Timer) -> PosixTimer:
     if ticks:
         arm(tree, leader, timer.id, saved)
     return saved
+
+
+def restore(tree: Tree, leader: Task, timers: dict[int, PosixTimer]) -> None:
+    """Before Linux 6.15 a timer cannot choose its id. The kernel counts them upwards, so those between are used up."""
+    unused, may_choose = 0, False
+    with suppress(OSError):
+        may_choose = bool(timers) and not leader.call("prctl", _PR_TIMER_CREATE_RESTORE_IDS, 1)
+    for number, timer in sorted(timers.items()):
+        for first in range(number if may_choose else unused, number, _IDS_AT_ONCE):
+            ids = range(first, min(first + _IDS_AT_ONCE, number))
+            stub.ask_all(leader, [call for each in ids for call in (_CREATE, ("timer_delete", each))])
+        event = plain_ids.translate_event(tree, timer.event) if tree.plain else timer.event
+        stub.call(leader, "timer_create", timer.clock, event, struct.pack("i", number))
+        arm(tree, leader, number, timer)
+        unused = number + 1
+    if may_choose:
+        leader.call("prctl", _PR_TIMER_CREATE_RESTORE_IDS, 0)
 
 
 def arm(tree: Tree, leader: Task, number: int, timer: PosixTimer) -> None:

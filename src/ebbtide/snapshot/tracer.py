@@ -49,7 +49,7 @@ class Tracer:
         self.ended: Future[Ending] = promise()
         self.gone: Future[None] = promise()
         self._orders: deque[tuple[Callable[[], Any], Future[Any]]] = deque()
-        self._freezing = False
+        self._freezing, self._reading_until = False, 0.0
         threading.Thread(target=self._run, args=[begin], name=f"tracer-{tree.setup.number}", daemon=True).start()
 
     def pids(self) -> list[int]:
@@ -66,14 +66,11 @@ class Tracer:
             self._fail_orders()
         return future
 
-    def freeze(self) -> None:
+    def freeze(self, reading_s: float) -> None:
         """The caller must `wake` the tree now and then, since a thread may never stop."""
         tree, deadline = self.tree, time.monotonic() + FREEZE_WITHIN_S
-        self._freezing = True
-        for task in tree.tasks.values():
-            if not task.held and not task.vforked:
-                with suppress(ProcessLookupError):
-                    task.interrupt()
+        self._freezing, self._reading_until = True, time.monotonic() + reading_s
+        self._interrupt_all()
         # The rank itself may kill a task that is held already. That task's end is then awaited.
         while late := [task for task in tree.tasks.values() if not task.held] or self._dying():
             if tree.killed:
@@ -83,6 +80,14 @@ class Tracer:
             if tid == tree.init.tid and (refusal := self._why_late(late, time.monotonic() > deadline)):
                 self.thaw()
                 raise refusal
+            if tid == tree.init.tid:
+                self._interrupt_all()
+
+    def _interrupt_all(self) -> None:
+        for task in self.tree.tasks.values():
+            if not task.held and not task.vforked:
+                with suppress(ProcessLookupError):
+                    task.interrupt()
 
     def thaw(self) -> None:
         self._freezing = False
@@ -255,6 +260,7 @@ class Tracer:
             self._on_exec(task)
         elif event == Event.STOP:
             interrupted.on_stop(task, tree.offsets)
+            interrupted.heed_timeouts(tree, task)
             if self._freezing and not task.vforked:
                 return self._hold(task)
         else:
@@ -266,7 +272,7 @@ class Tracer:
                 task.set_signal_info(plain_ids.with_sender(task.signal_info(), tree.inner_id))
                 if robust_mutexes.is_fatal(task, number):
                     robust_mutexes.before_end(tree.threads(task.pid))
-        if (self._freezing and not task.vforked) or task.is_overdue:
+        if (self._freezing and not task.vforked) or interrupted.is_overdue(tree, task):
             task.interrupt()
         task.resume(deliver)
 
@@ -280,6 +286,8 @@ class Tracer:
 
     def _hold(self, task: Task) -> None:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""
+        if time.monotonic() < self._reading_until and not task.suspended and procfs.is_read_by(task.tid):
+            return task.resume()
         at = task.process.vdso_at = task.process.vdso_at or vdso.address(task.tid)
         code = range(at, at + len(vdso.code()))
         if task.suspended or task.registers().ip not in code:

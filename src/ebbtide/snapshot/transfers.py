@@ -20,7 +20,7 @@ BATCHES = "sendmmsg", "recvmmsg"  # these count messages, and the others bytes
 _COPIES = {"sendfile": (0, 3), "splice": (2, 4), "copy_file_range": (2, 4)}
 CALLS = {*READS, *WRITES, *BATCHES, *_COPIES, "getrandom"}
 
-_FLAGS = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2, "sendmmsg": 3, "recvmmsg": 3}
+FLAGS = {"sendto": 3, "recvfrom": 3, "sendmsg": 2, "recvmsg": 2, "sendmmsg": 3, "recvmmsg": 3}
 _MSG_WAITFORONE = 0x10000
 _MESSAGE_BYTES, _MESSAGE_LENGTH_AT = 64, 56
 _MOST_MESSAGES, _MOST_BYTES = 1024, 0x7FFFF000  # that the kernel moves in one call
@@ -48,7 +48,7 @@ def aim_at_the_rest(task: Task, name: str, registers: Registers, done: int, enou
     def move(stretch: tuple[int, int]) -> None:
         receives = name in (*READS, "recvmmsg")
         changes = {1: stretch[0], 2: min(stretch[1], (enough or _MOST_BYTES) - done)}
-        if name in _FLAGS:
+        if name in FLAGS:
             registers.number = CALL_NUMBERS["recvfrom" if receives else "sendto"]
             changes |= {3: _flags(name, arguments), 4: 0, 5: 0}
         else:
@@ -104,7 +104,7 @@ def _is_stream(task: Task, descriptor: int) -> bool:
 def _flags(name: str, arguments: Arguments) -> int:
     if name in ("preadv2", "pwritev2") and arguments[5] & os.RWF_NOWAIT:
         return socket.MSG_DONTWAIT
-    return as_int(arguments[_FLAGS[name]]) if name in _FLAGS else 0
+    return as_int(arguments[FLAGS[name]]) if name in FLAGS else 0
 
 
 def _waits_for_more(task: Task, name: str, arguments: Arguments) -> bool:

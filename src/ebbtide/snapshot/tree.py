@@ -87,6 +87,7 @@ class Tree:
         self.maps_files_to_write = False
         self.last_marks: dict[Inode, int] = {}  # see `map_origins`
         self.locked: set[Mark] = set()
+        self.has_timeouts = False  # on a socket or a terminal; see `interrupted`
         self.prints_freely = False  # see `printing`
         self.may_have_rare_flags = False  # on a mapping; see the table
         self.watches: dict[int, WriteWatch] = {}  # by the host's id for the process
@@ -95,7 +96,7 @@ class Tree:
         self.restored = False
         self.offsets = Offsets()
         self.restored_stops: list[str] = []  # calls that must stop because of what its image held
-        self.timed_sockets: list[int] = []  # the numbers of those in its image that have a timeout
+        self.holds_proc_copies = False  # in its image
         self.marks_its_readings = True  # see `cpu_time`
         self.limit_watch: threading.Timer | None = None  # see `processors`
         self.kept_open = ExitStack()  # until the rank has gone

@@ -43,7 +43,7 @@ class WriteWatch:
         if limits.kernel_version() >= OLDEST_KERNEL:
             with suppress(OSError):  # as in Docker
                 file = _open_userfaultfd(task)
-                seccomp.stop_once_thawed(task, remapping.CALLS)
+                seccomp.stop_once_thawed(task, dict.fromkeys(remapping.CALLS, seccomp.ALWAYS))
                 self._file = file
 
     def after_copy(self, pid: int, ranges: Iterable[tuple[int, int]]) -> None:

@@ -93,7 +93,7 @@ static bool can_send(struct link* link) { return link->socket >= 0 && !link->uns
 
 static void send_unsent(struct link* link) {
     struct buffer* buffer = link->unsent;
-    ssize_t sent = send(link->socket, buffer->bytes + buffer->start, buffer->end - buffer->start, MSG_NOSIGNAL);
+    ssize_t sent = send(link->socket, buffer->bytes + buffer->start, buffer->end - buffer->start, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (sent < 0 && errno != EAGAIN) return break_link(link, CUT, errno);
     if (sent > 0) buffer->start += sent;
     bool awaits_room = buffer->start < buffer->end;
@@ -140,7 +140,7 @@ static void end_link(struct link* link) {
 
 static void read_records(struct link* link) {
     struct buffer* buffer = link->unread = link->unread ? link->unread : borrow_buffer();
-    ssize_t got = recv(link->socket, buffer->bytes + buffer->end, sizeof buffer->bytes - buffer->end, 0);
+    ssize_t got = recv(link->socket, buffer->bytes + buffer->end, sizeof buffer->bytes - buffer->end, MSG_DONTWAIT);
     if (got == 0 || (got < 0 && errno != EAGAIN)) return break_link(link, CUT, got ? errno : 0);
     if (got > 0) buffer->end += got;
     while (buffer->end - buffer->start >= FRAMING) {

@@ -1,0 +1,90 @@
+"""Where a file in /proc would show a restored rank the kernel's ids or start times, the rank opens a corrected copy.
+
+As the kernel does with its own text, the tracer writes the copy anew whenever it is read from its start. The copy is
+deleted at once, and its last name says which file it shows, in the rank's ids.
+"""
+
+import errno
+import fcntl
+import os
+import re
+import tempfile
+from contextlib import suppress
+from functools import partial
+
+from ebbtide.snapshot import plain_ids, procfs, seccomp, start_times
+from ebbtide.snapshot.path_calls import NamedPath
+from ebbtide.snapshot.ptrace import Task, as_int
+from ebbtide.snapshot.seccomp import ALWAYS, Test, When
+from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import Registers
+
+OPENS = "open", "openat"
+_READS = "read", "readv", "pread64", "preadv", "preadv2"
+USES: dict[str, When] = {
+    **dict.fromkeys([*_READS, "dup", "dup2", "dup3"], ALWAYS),
+    "fcntl": [[Test(1, [fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC])]],
+}
+_NAME = re.compile(r".*/(:proc:[:\w]+)\.\w+ \(deleted\)")
+_MOST_DESCRIPTORS = 32  # that get a filter each, since the kernel limits the length of a process's filters
+
+
+def on_open(tree: Tree, task: Task, registers: Registers, path: NamedPath) -> None:
+    """With namespaces. Without them, `plain` rewrites the path."""
+    found = re.fullmatch(r"/proc/(\d+)/stat", path.host)
+    is_restored = found and (other := tree.tasks.get(int(found[1]))) and other.process.start_ticks
+    if is_restored and (copy := to_open(tree, task, path.host)):
+        name = os.fsencode(tree.view.inside(copy)) + b"\0"
+        task.write_anywhere(at := registers.below_stack(len(name)), name)
+        task.change_arguments(registers, {path.argument: at})
+
+
+def to_open(tree: Tree, task: Task, host: str) -> str | None:
+    """The path of a copy that lasts until the task's present call returns. None if the process has ended."""
+
+    def inner_id(number: re.Match[str]) -> str:
+        return str(other.id if (other := tree.tasks.get(int(number[0]))) else tree.inner_id(int(number[0])))
+
+    if (text := _text(tree, task, path := re.sub(r"\d+", inner_id, host))) is None:
+        return None
+    with tempfile.NamedTemporaryFile(prefix=path.replace("/", ":") + ".", dir=tree.view.home, delete=False) as copy:
+        copy.write(text)
+    task.if_it_succeeds(partial(_stop_uses, task))
+    task.at_return.append(lambda _: os.unlink(copy.name))
+    return copy.name
+
+
+def label(name: str) -> str:
+    """What a descriptor's name must begin with to show the same file. Empty if this is not the name of a copy."""
+    return f"{found[1]}." if (found := _NAME.fullmatch(name)) else ""
+
+
+def on_use(tree: Tree, task: Task, name: str, registers: Registers) -> None:
+    descriptor, _, _, offset, *_ = registers.arguments
+    if not (path := label(task.descriptor_name(descriptor))[:-1].replace(":", "/")):
+        return None
+    if name not in _READS:
+        return task.if_it_succeeds(partial(_stop_uses, task))
+    if offset if name.startswith("p") and offset >= 0 else procfs.position_and_flags(task.tid, as_int(descriptor))[0]:
+        return None
+    if (text := _text(tree, task, path)) is None:
+        registers.number, registers.result = -1, -errno.ESRCH
+        return task.set_registers(registers)
+    with open(f"/proc/{task.tid}/fd/{as_int(descriptor)}", "r+b") as copy:  # emptying it first would make ext4 flush it
+        copy.truncate(copy.write(text))
+
+
+def _stop_uses(task: Task, descriptor: int) -> None:
+    only = [Test(0, [descriptor])] * (descriptor < _MOST_DESCRIPTORS)
+    with suppress(OSError):  # it has a filter of its own, or no room for the stub
+        seccomp.stop_once_thawed(task, {name: [[*only, *tests]] for name, (tests,) in USES.items()})
+
+
+def _text(tree: Tree, task: Task, path: str) -> bytes | None:
+    host = re.sub(r"\d+", lambda number: str(tree.host_id(int(number[0]))), path)
+    with suppress(FileNotFoundError, ProcessLookupError):
+        if tree.plain:
+            return os.fsencode(plain_ids.translated(tree, host))
+        text = procfs.read(f"/proc/{task.tid}/root{path}")
+        return os.fsencode(start_times.corrected(tree, int(host.split("/")[2]), text))
+    return None
