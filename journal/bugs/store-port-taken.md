@@ -15,7 +15,9 @@ database drops those that it has not applied. Either may be a confirmed write.
 **Later.** Two taken peer ports were still refused. etcd lets a member have several peer addresses, so on one host each member now has a Unix socket too, which no other program can take.
 The quorum forms through those, and records all three new ports. A cluster of an earlier release gains the sockets at its first start, and until then can move only one port.
 
-**Still open.** Ports that the operator has fixed, and those of a cluster on several hosts, do not move, and a change of `first_port` is refused. So the other program must give the port up.
-No fix was tried. Between hosts there is no Unix socket through which a quorum could form.
+**Fixed ports.** On one host, clusters with `first_port` get the sockets too, and that setting can change while they are down. A new range that overlaps the old one is refused,
+since a member would take another's messages until etcd had recorded the move. A cluster of an earlier release must first start once on its old ports.
 
-**Tests.** `tests/cluster/test_store_ports.py`, and for the open part `tests/known_issues/test_stores.py::test_a_stopped_cluster_can_be_moved_off_a_fixed_port_that_is_taken`.
+**Still open.** The ports of a cluster on several hosts do not move, so the other program must give the port up. Between hosts there is no Unix socket through which a quorum could form.
+
+**Tests.** `tests/cluster/test_store_ports.py`, and for the open part `tests/known_issues/test_stores.py::test_a_stopped_cluster_on_several_hosts_can_be_moved_off_a_port_that_is_taken`.

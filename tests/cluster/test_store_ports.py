@@ -1,13 +1,17 @@
 """A replicated cluster starts again, with all its data, though other programs have taken its stores' ports."""
 
 import json
+import random
 import shutil
 import socket
 from contextlib import ExitStack, contextmanager
 
 import pytest
+from msgspec import structs
 
 from ebbtide.cluster import ClusterConfig, ClusterError, configure, up
+from ebbtide.cluster.deployment import STORE_PORT_OFFSET
+from ebbtide.cluster.ports import is_free
 from ebbtide.store import disk
 from tests.cluster.test_own_stores import complete, digests
 
@@ -62,3 +66,28 @@ def test_an_interrupted_move_is_finished_though_the_port_is_free_again(tmp_path,
     configure(cluster.config)
     for node in cluster.services("garage"):
         assert json.loads((node.folder / "settings.json").read_text())["peers"] == plan_of(cluster)["garage"]
+
+
+def free_first_port():
+    """Outside the ranges from which other tests' clusters and outgoing connections draw."""
+    firsts = random.sample(range(2000, 7000, 50), 100)
+    return next(first for first in firsts if all(map(is_free, range(first, first + 50))))
+
+
+def test_a_stopped_cluster_moves_off_its_fixed_ports_with_all_its_data(start_cluster):
+    cluster = start_cluster(replicated=True, controllers={"count": 1}, first_port=free_first_port())
+    job = complete(cluster)
+    cluster.down()
+    with taking(*(peer["peer_port"] for peer in plan_of(cluster)["etcd"])):
+        config = structs.replace(cluster.config, first_port=free_first_port())
+        with up(config) as again:
+            assert digests(again) == [job]
+    assert plan_of(cluster)["etcd"][0]["client_port"] == config.first_port + STORE_PORT_OFFSET
+
+
+def test_a_move_that_would_give_one_member_anothers_port_changes_nothing(tmp_path):
+    cluster = configure(ClusterConfig(str(tmp_path / "cluster"), replicated=True, first_port=22_000))
+    before = plan_of(cluster), (cluster.directory / "deployment.json").read_bytes()
+    with pytest.raises(ClusterError, match="move `first_port` further"):
+        configure(structs.replace(cluster.config, first_port=22_006))
+    assert (plan_of(cluster), (cluster.directory / "deployment.json").read_bytes()) == before

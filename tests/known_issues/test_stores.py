@@ -6,6 +6,7 @@ from contextlib import suppress
 import boto3
 import pytest
 
+from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, ConfigError, configure
 from ebbtide.runtime.actions import StorePart
 from ebbtide.store import directory
@@ -90,10 +91,12 @@ def test_deleting_a_job_leaves_no_versions_in_a_versioned_bucket(mock_s3, bucket
     expect(not left, f"{len(left)} versions are left")
 
 
-@pytest.mark.xfail(strict=True, raises=Shown, reason="`first_port` of a replicated cluster cannot change")
-def test_a_stopped_cluster_can_be_moved_off_a_fixed_port_that_is_taken(tmp_path):
+@pytest.mark.xfail(strict=True, raises=Shown, reason="`first_port` of stores on several hosts cannot change")
+def test_a_stopped_cluster_on_several_hosts_can_be_moved_off_a_port_that_is_taken(tmp_path):
     def fixed_at(first_port):
-        return configure(ClusterConfig(str(tmp_path / "cluster"), replicated=True, first_port=first_port))
+        hosts = {"hosts": ["a.invalid", "b.invalid", "c.invalid"]}
+        table = {"replicated": True, "controllers": hosts, "stores": hosts, "cloud": {"host": "a.invalid"}}
+        return configure(from_table(table | {"directory": str(tmp_path), "first_port": first_port}, ClusterConfig))
 
     taken = plan_of(fixed_at(22_000))["etcd"][0]["client_port"]
     try:

@@ -99,7 +99,8 @@ def _check_same_shape(old: ClusterConfig, new: ClusterConfig) -> None:
     kept = {
         "replicated": (old.replicated, new.replicated),
         "speed": (old.speed, new.speed),
-        "first_port": (old.first_port, new.first_port) if old.replicated else (None, None),  # etcd stores its ports
+        # etcd stores its ports, and only on one host can it form a quorum without them.
+        "first_port": (old.first_port, new.first_port) if old.replicated and old.spread else (None, None),
         "cloud.kind": (None, None) if kinds == ("simulated", "hosts") else kinds,  # 0.5.0 ran own hosts as simulated
         "cloud.slots_per_machine": (old.cloud.slots_per_machine, new.cloud.slots_per_machine),
         "controllers.count": (len(old.controller_hosts), len(new.controller_hosts)),

@@ -45,6 +45,7 @@ from ebbtide.store.servers.plan import (
     check_hosts,
     check_may_add_hosts,
     plan_stores,
+    planned_hosts,
     planned_ports,
     replace_ports,
 )
@@ -77,7 +78,13 @@ class FolderWriter:
         self._check_store_hosts()
         self._prepare_added_hosts()
         finish_old_records(self._root)
-        self._put(self._root / (UNFINISHED if is_new else RECORD), self._deployment)
+        if is_new:
+            self._put(self._root / UNFINISHED, self._deployment)
+        is_stopped = not any(service.running for service in list_services(self._root))
+        if self._config.replicated and not self._config.spread and is_stopped:
+            move_store_ports(self._config)  # before the record, since it may be refused
+        if not is_new:
+            self._put(self._root / RECORD, self._deployment)
         if is_new and not self._config.replicated:
             self._create_stores()
         if not (self._root / AUTHORITY).exists():
@@ -152,9 +159,6 @@ class FolderWriter:
         return records, blobs
 
     def _store_members(self) -> Stores:
-        is_running = any(service.running for service in list_services(self._deployment.directory))
-        if first_port(self._config) is None and not is_running:
-            replace_taken_store_ports(self._config)
         stores = plan_store_members(self._config)
         in_use = [member for member in stores.members if member.name.startswith("etcd") or not self._config.stores.s3]
         for member in in_use:
@@ -324,10 +328,12 @@ def taken_store_ports(config: ClusterConfig) -> list[int]:
     return [port for port in planned if not is_free(port)]
 
 
-def replace_taken_store_ports(config: ClusterConfig) -> None:
-    plan_store_members(config)
+def move_store_ports(config: ClusterConfig) -> None:
+    """To follow `first_port`, or without one to leave the ports that other programs have taken."""
+    if not planned_hosts(services := Path(config.directory) / SERVICES):
+        plan_store_members(config)
     try:
-        replace_ports(Path(config.directory) / SERVICES, taken_store_ports(config))
+        replace_ports(services, taken_store_ports(config), config.first_port and config.first_port + STORE_PORT_OFFSET)
     except ValueError as error:
         raise ClusterError(str(error)) from None
 

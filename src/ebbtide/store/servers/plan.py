@@ -132,25 +132,25 @@ def check_may_add_hosts(directory: Path) -> None:
             )
 
 
-def replace_ports(directory: Path, taken: Collection[int]) -> None:
-    """Gives new ports to stores whose members are all on this host, and all stopped.
+def replace_ports(directory: Path, taken: Collection[int], first_port: int | None = None) -> None:
+    """Gives new ports to stores whose members are all on this host, and all stopped: all from `first_port`, if given.
 
     etcd keeps its members' peer ports in its data, and only a quorum can change one. So such members also get Unix
     sockets. Until etcd has recorded those, only one of the three ports may move. See journal/bugs/store-port-taken.md.
     """
     plan = _read_plan(directory)
+    new = _new_ports(plan, planned_ports(directory), taken, first_port)
     members = [_read_settings(directory, peer, EtcdSettings) for peer in plan.etcd if (directory / peer.name).exists()]
     disks = [directory / member.me.name / member.data for member in members]
     lacks_sockets = any((data / "member").exists() and not (data / SOCKETS_RECORDED).exists() for data in disks)
-    if lacks_sockets and len(stuck := [peer.peer_port for peer in plan.etcd if peer.peer_port in taken]) > 1:
+    if lacks_sockets and len(stuck := [peer.peer_port for peer in plan.etcd if peer.peer_port in new]) > 1:
         raise ValueError(
-            f"other programs have the ports {stuck}, of which etcd can give up only one until it has run under this "
-            "release; end those programs"
+            f"etcd can give up only one of the ports {stuck} until it has run under this release; "
+            "end any programs that have them, and start it once where it was"
         )
     for member in members:
         if not member.has_socket:
             _write_settings(directory, structs.replace(member, has_socket=True))
-    new = dict(zip(taken, itertools.count(_free_ports(len(plan.garage), planned_ports(directory))))) if taken else {}
 
     def moved(peers: list[Peer]) -> list[Peer]:
         return [Peer(peer.name, peer.host, *(new.get(port, port) for port in peer.ports)) for peer in peers]
@@ -165,6 +165,18 @@ def replace_ports(directory: Path, taken: Collection[int]) -> None:
             stored: MemberSettings = msgspec.json.decode(path.read_bytes(), type=kind)
             if list(stored.peers) != peers:
                 _write_settings(directory, structs.replace(stored, peers=tuple(peers)))
+
+
+def _new_ports(plan: _Plan, planned: list[int], taken: Collection[int], first_port: int | None) -> dict[int, int]:
+    if first_port is None:
+        return dict(zip(taken, itertools.count(_free_ports(len(plan.garage), planned)))) if taken else {}
+    hosts = [peer.host for peer in plan.garage]
+    peers = _peers("etcd", hosts[:MEMBERS], first_port) + _peers("garage", hosts, first_port)
+    pairs = zip(planned, (port for peer in peers for port in peer.ports), strict=True)
+    new = {old: port for old, port in pairs if old != port}
+    if common := new.keys() & new.values():  # a member would take another's messages, until etcd has recorded the move
+        raise ValueError(f"the stores' old and new ports would both include {min(common)}; move `first_port` further")
+    return new
 
 
 def _read_plan(directory: Path) -> _Plan:
