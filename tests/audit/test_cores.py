@@ -4,6 +4,7 @@ from unittest import mock
 
 import pytest
 
+from ebbtide.lab.audit.checks import new_checks
 from ebbtide.lab.audit.cores import CoreUse
 
 
@@ -21,3 +22,14 @@ def test_a_core_that_is_taken_counts_for_the_right_one_of_two_workers_with_the_s
     use.read(*worker(8, (2.0, 3.0), others=[{"e": "core_taken", "pid": 7, "at": taken_at}]))
     use.judge()
     assert checks["cores-fit"].expect.call_args.args[0] == fits
+
+
+@pytest.mark.parametrize(("use", "runs", "fits"), [(0.5, True, True), (0.6, True, False), (0.6, False, True)])
+def test_floating_ranks_use_no_more_than_their_machines_cores(use, runs, fits):
+    checks = new_checks(())
+    cores = CoreUse(checks)
+    for pid in 7, 8:
+        looks = [{"e": "floats", "cpu_s": use * at / 4, "read": (at / 4, at / 4), "runs": runs} for at in range(40)]
+        cores.read(*worker(pid, others=looks))
+    cores.judge()
+    assert bool(checks["cores-fit"].broken) != fits

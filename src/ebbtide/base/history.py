@@ -46,6 +46,10 @@ class History:
                 if not is_full(error):  # a directory that cannot be used at all is a mistake in the settings
                     raise
 
+    @property
+    def is_kept(self) -> bool:
+        return self._path is not None
+
     def note(self, event: str, /, **facts: object) -> None:
         if self._path:
             line = _line(event, **facts)

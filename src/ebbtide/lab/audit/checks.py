@@ -35,7 +35,7 @@ CHECKS = {
     "keeps-claim": (5, "A job that wants no fewer cores is not guaranteed fewer"),
     "keeps-running": (5, "Running jobs iterate on when the cloud refuses machines"),
     "on-a-core": (5, "A worker's blocks compute only while it has a core, unless they float"),
-    "cores-fit": (5, "No more workers have a core at once than their machine has cores"),
+    "cores-fit": (5, "No more cores are held at once, or used by floating ranks, than their machine has"),
     "same-bits": (6, "A checkpoint of an iteration has the same digest in every attempt, and so has the answer"),
     "right-answer": (6, "The answer equals that of an undisturbed run"),
 }

@@ -1,13 +1,13 @@
 """Promise 5: blocks compute only on a core, and a machine's workers never hold more cores than it has.
 
-This covers whole cores and a replay's sleeps. Floating ranks hold no core, and their work is left out: the kernel keeps
-them to as many CPUs as the machine has cores.
+Floating ranks hold no core, so their processor clocks are judged instead, by the readings that their workers take.
 
 Times here are readings of one machine's monotonic clock, so no two clocks are compared.
 """
 
 from array import array
 from collections import defaultdict
+from itertools import pairwise
 
 import numpy as np
 
@@ -15,6 +15,8 @@ from .checks import Checks
 from .reading import Event
 
 ROUNDING_S = 1e-4
+WINDOW_S = 5.0  # over which floating ranks' use is added up
+LAG_S = 0.01  # of another process's clock: a tick, at the longest
 
 
 class CoreUse:
@@ -24,6 +26,7 @@ class CoreUse:
         self._checks = checks
         self._cores: dict[str, int] = {}
         self._intervals: defaultdict[str, defaultdict[int, array[float]]] = defaultdict(lambda: defaultdict(_floats))
+        self._floated_s: defaultdict[tuple[str, int], float] = defaultdict(float)  # by machine and window
         self._taken_at: defaultdict[tuple[str, int], list[float]] = defaultdict(list)
 
     def read(self, head: Event, events: list[Event]) -> None:
@@ -43,8 +46,20 @@ class CoreUse:
                 self._cores[machine], intervals = event["cores"], self._intervals[machine][event["pid"]]
             elif kind == "core_taken":
                 self._taken_at[machine, event["pid"]].append(event["at"])
+        for before, after in pairwise(event for event in events if event["e"] == "floats"):
+            if (
+                before["runs"]
+                and after["runs"]
+                and (window := before["read"][0] // WINDOW_S) == after["read"][1] // WINDOW_S
+            ):
+                self._floated_s[machine, window] += max(after["cpu_s"] - before["cpu_s"] - LAG_S, 0.0)
 
     def judge(self) -> None:
+        for (machine, _), used_s in self._floated_s.items():
+            self._checks["cores-fit"].expect(
+                used_s <= self._cores[machine] * WINDOW_S, "floating ranks used %.1f of the %d cores of %s",
+                *(used_s / WINDOW_S, self._cores[machine], machine),
+            )  # fmt: skip
         for machine, workers in self._intervals.items():
             intervals = np.concatenate([self._held(machine, pid, intervals) for pid, intervals in workers.items()])
             starts, ends = np.sort(intervals[:, 0]), np.sort(intervals[:, 1])

@@ -67,7 +67,7 @@ class CoreTable:
     """
 
     def __init__(self, cores: Cores, history: History) -> None:
-        self.cpus, self._history = cores.cpus, history
+        self.cpus, self.history = cores.cpus, history
         self.floating_cpus, self.weighs_ranks = cores.floating_cpus, cores.weighs_ranks
         with open(cores.path, "r+b", buffering=0) as file:
             memory = memoryview(mmap.mmap(file.fileno(), 0))
@@ -93,7 +93,7 @@ class CoreTable:
     def join(self, job: int) -> int:
         """Returns this process's place. From now on, `socket` becomes readable when it should look at the table."""
         self.socket.bind("")  # the kernel picks a name of five hex digits, with no file
-        self._history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
+        self.history.note("shares_cores", pid=os.getpid(), cores=len(self.holder))
         with self.changing():
             self._own_place = place = self.pid.tolist().index(0, 1)
             self.pid[place], self.job[place] = os.getpid(), job
@@ -221,7 +221,7 @@ class CoreTable:
         pid, core = int(self.pid[worst]), holders.index(worst)
         self.holder[core] = NOBODY
         now = time.perf_counter()  # see `_grant`
-        self._history.note("core_taken", pid=pid, at=round(now, 6))
+        self.history.note("core_taken", pid=pid, at=round(now, 6))
         return core
 
     def _rival_holders(self, waiter: int) -> list[int]:

@@ -183,6 +183,7 @@ class WorkerCore:
                 self._look()
             return
         if floated:
+            self._table.history.note("floats", runs=False)
             self._tenants.weigh({})
         if self._threads > 1 and turns.core is not None and not self.only_sleeps:
             self._pin(*(self._table.floating_cpus[core] for core in self._table.widen(turns.place, self._threads)))
@@ -212,6 +213,9 @@ class WorkerCore:
     def _look(self) -> None:
         now, before_s, self._own_cpu_s = perf_counter(), self._own_cpu_s, process_time()
         self._queued_s += self._floating.observe(now, self._tenants.readings(), self._own_cpu_s - before_s)
+        if self._table.history.is_kept:
+            cpu_s, runs = self._tenants.cpu_s(), self._is_running and not self._is_held
+            self._table.history.note("floats", cpu_s=cpu_s, read=(now, perf_counter()), runs=runs)
         self._pin(*self._table.shared_cpus() or self._table.floating_cpus)  # whole cores may fill a machine for a while
         self._tenants.weigh({} if self._is_held else self._floating.niceness(now))  # or it would be in their images
         self._pause(not self._is_held and self._floating.must_pause(now))  # a paused rank could not drain
