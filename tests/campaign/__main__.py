@@ -38,8 +38,6 @@ def main() -> None:
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's faults on tasks [0.3]")
     parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
     parser.add_argument("--sharing", action="store_true", help="jobs that share cores, and faults aimed at them")
-    parser.add_argument("--slack", action="store_true", help="with --sharing: a stretch of 8, and at least 4 workers")
-    parser.add_argument("--head-start", action="store_true", help="with --sharing: three long jobs begin alone")
     parser.add_argument("--embedded", action="store_true", help="without etcd and Garage, which keeps deleted data")
     parser.add_argument(
         "--outages", type=float, nargs="*", default=OUTAGES_S, metavar="S", help="periods with no controller [20 45]"
@@ -55,8 +53,6 @@ def main() -> None:
         parser.error("give --large or --sharing, not both")
     elif given.large and given.embedded:
         parser.error("--large puts the stores on several addresses, so it does not go with --embedded")
-    elif (given.slack or given.head_start) and not given.sharing:
-        parser.error("--slack and --head-start go only with --sharing")
     elif given.cluster:
         faults = given.faults or 0
         problems = run_on_cluster(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
@@ -66,8 +62,7 @@ def main() -> None:
         faults, tried = given.faults or 1000, Counter()
         options = {"jobs": given.jobs, "gap_s": given.gap, "large": given.large, "outages_s": given.outages}
         with start(directory, given.seed, not given.embedded, large=given.large) as cluster:
-            modes = {"sharing": given.sharing, "slack": given.slack, "head_start": given.head_start}
-            problems = campaign(cluster, given.seed, faults, tried=tried, **modes, **options)
+            problems = campaign(cluster, given.seed, faults, tried=tried, sharing=given.sharing, **options)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):

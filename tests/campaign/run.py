@@ -26,7 +26,6 @@ from tests.campaign.saved_work import SavedWorkClients, with_ported_jobs
 from tests.campaign.sharing import (
     AIMED_AT_SHARING,
     CoreStorm,
-    HeadStartClients,
     SharingClients,
     sharing_counts,
     with_sharing_jobs,
@@ -62,8 +61,6 @@ def campaign(
     gap_s: float = GAP_S,
     large: bool = False,
     sharing: bool = False,
-    slack: bool = False,
-    head_start: bool = False,
     outages_s: Sequence[float] = (),
     tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
@@ -77,8 +74,7 @@ def campaign(
             clients_class = SavedWorkClients
             draw_next = with_ported_jobs(draw_next, cluster.history.with_name("inputs"), large=large)
             if sharing:
-                clients_class = HeadStartClients if head_start else SharingClients
-                storm_class, draw_next = CoreStorm, with_sharing_jobs(draw_next, slack)
+                clients_class, storm_class, draw_next = SharingClients, CoreStorm, with_sharing_jobs(draw_next)
         load = clients_class(client, history, seed, jobs, iterations, with_programs(draw_next))
         storm = storm_class(
             injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s

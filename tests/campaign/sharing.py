@@ -13,7 +13,6 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from threading import Event
 
 from ebbtide.base.history import History
 from ebbtide.cluster import Service
@@ -41,33 +40,26 @@ ON_FLOATING = {
     "kill_floating": ("floating", "kill_worker"),
     "freeze_floating": ("floating", "pause_machine"),
 }
-# For `--slack`. Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
+# Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
 # With so much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
 SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
-# A job with default limits may share only once it has run for some 20 to 30 times as long as it took to start. Short
-# jobs that start in a crowd never do. With `--head-start`, these lanes' long jobs begin before the crowd and faults.
-LONG_LANES = 3
-HEAD_START_S = 180.0  # at most, for them and then for the computing jobs
+OVERTIME = 2  # the storm goes on until each of `sharing_counts` has been seen, for up to this many times its faults
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
-def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
-    """Makes most of the jobs `SerialChurn` jobs."""
-    limits = SLACK_LIMITS if slack else {}
+def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
+    """Makes most of the jobs `SerialChurn` jobs. Those with default limits begin to share late, or soon stop."""
 
     def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
         if draw.random() < 0.3:
             return others(draw, iterations)
-        return _serial_churn(draw, draw.randint(iterations // 4, iterations // 2), limits)
+        length, limits = draw.randint(iterations // 4, iterations // 2), SLACK_LIMITS if draw.random() < 0.7 else {}
+        params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
+        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
 
     return draw_plan
-
-
-def _serial_churn(draw: random.Random, length: int, limits: dict[str, object], **more: object) -> JobPlan:
-    params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32), **more}
-    return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
 
 
 class SharingClients(SavedWorkClients):
@@ -116,55 +108,24 @@ class SharingClients(SavedWorkClients):
         return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
 
 
-class HeadStartClients(SharingClients):
-    """For `--head-start`: long jobs come first, and all else waits until they share cores."""
-
-    def __init__(self, *arguments: object) -> None:
-        self._brake = tempfile.NamedTemporaryFile()  # noqa: SIM115
-        self.extra_lanes = COMPUTING_LANES + (self._draw_long_job,) * LONG_LANES
-        self._long_ones_share, self._all_share = Event(), Event()
-        super().__init__(*arguments)
-        try:
-            self._await_sharing(LONG_LANES)
-            self._long_ones_share.set()
-            self._await_sharing(len(self.extra_lanes))
-        finally:
-            self._long_ones_share.set()
-            self._all_share.set()
-
-    def finish(self) -> None:
-        self._brake.close()  # so the long jobs stop sleeping, and can end in the time that all jobs are given
-        super().finish()
-
-    def _draw_long_job(self, draw: random.Random, iterations: int) -> JobPlan:
-        return _serial_churn(draw, draw.randint(2 * iterations, 3 * iterations), {}, brake=self._brake.name)
-
-    def _await_sharing(self, count: int) -> None:
-        """Until this many jobs have shared cores, or ended. If none shares in time, `sharing_counts` may show it."""
-        seen, deadline = set(), time.monotonic() + HEAD_START_S
-        while len(seen) < count and time.monotonic() < deadline:
-            time.sleep(0.2)
-            jobs = self._retry(self._client.jobs)
-            seen |= {job.id for job in jobs if job.claim is not None or job.finished_at}
-
-    def _lane(self, number: int, draw_next: DrawPlan) -> None:
-        if draw_next != self._draw_long_job:
-            (self._long_ones_share if draw_next in COMPUTING_LANES else self._all_share).wait()
-        super()._lane(number, draw_next)
-
-    def _submit(self, plan: JobPlan) -> str:
-        job = super()._submit(plan)
-        self._all_share.wait()
-        return job
-
-
 class CoreStorm(Storm):
     """Also strikes workers by their state in the table of cores, and the leader as a claim changes."""
 
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         self._tables: dict[str, CoreTable] = {}  # by machine
         self._struck: Counter[str] = Counter()  # by job
-        return [partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)]
+        self._is_covered = False
+        on_cores = partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)
+        return [*on_cores, self._look_at_coverage]
+
+    def _has_enough(self) -> bool:
+        return super()._has_enough() and (
+            self._is_covered or self._injector.injected.total() >= OVERTIME * self._enough
+        )
+
+    def _look_at_coverage(self, _: random.Random) -> None:
+        if not self._over.wait(5.0) and super()._has_enough():
+            self._is_covered = all(sharing_counts(self._injector).values())
 
     def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
         what = min(faults, key=lambda what: self._injector.injected[what])
@@ -261,7 +222,7 @@ def sharing_counts(injector: Injector) -> dict[str, int]:
     computing = {event["job"] for event in recorded("injector", "computes")}
 
     def on_shared_cores(kind: str) -> list[dict]:
-        """The computing jobs have easier limits, so they must not stand in for the others."""
+        """The computing jobs float, so they must not stand in for those that take turns on cores."""
         return [one for one in recorded("controller", kind) if one["claim"] is not None and one["job"] not in computing]
 
     shared, claims = on_shared_cores("assignment"), on_shared_cores("claim")

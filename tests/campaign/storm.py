@@ -87,9 +87,12 @@ class Storm:
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         return []
 
+    def _has_enough(self) -> bool:
+        return self._injector.injected.total() >= self._enough + len(self._besides)
+
     def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
         try:
-            while not self._over.is_set() and self._injector.injected.total() < self._enough + len(self._besides):
+            while not self._over.is_set() and not self._has_enough():
                 lane(draw)
         finally:
             self._over.set()
