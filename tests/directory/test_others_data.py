@@ -1,6 +1,7 @@
 """Whatever happens to a job, the bytes that are not its own survive outside its directory."""
 
 import os
+import shutil
 import struct
 import subprocess
 import sys
@@ -416,3 +417,63 @@ def test_a_job_that_starts_from_a_stopped_one_gets_back_what_that_has_removed_si
     job.store.erase()
     job.restart(trees=origin.trees)
     assert contents(home) == ({} if is_running else before) and not job.workers[1].stale_files()
+
+
+def test_a_file_is_named_that_a_stranger_has_changed_far_from_the_jobs_write_but_during_it(tmp_path):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 1 << 20)
+
+    (table := tmp_path / "table").write_bytes(bytes(2 << 20))
+    write((job := Job(tmp_path)).ranks[0], table, b"own", 0, meanwhile=intrude)
+    job.restart()
+    assert job.workers[0].stale_files()
+
+
+def test_a_removed_file_is_named_if_a_visit_to_the_older_checkpoint_has_brought_it_back(tmp_path, home):
+    job = Job(tmp_path)
+    job.ranks[0].write(pending := home / "pending", b"rows")
+    job.save()
+    job.ranks[0].remove(pending)
+    job.save()
+    older, newer = job.kept
+    job.restart(trees=older.trees)
+    job.restart(trees=newer.trees)
+    assert not pending.exists() or job.workers[0].stale_files() == [str(pending)]
+
+
+@pytest.mark.parametrize("are_files_restored", [False, True])
+@pytest.mark.parametrize("later_saves", [0, 4])
+def test_a_journal_from_after_a_backup_is_undone_only_if_it_reaches_back(
+    tmp_path, home, later_saves, are_files_restored
+):
+    (job := Job(tmp_path)).save()
+    saved, kept = contents(home), job.kept
+    for folder in "store", "home":
+        shutil.copytree(tmp_path / folder, tmp_path / "backup" / folder)
+    job.restart()
+    for step in range(later_saves + 1):
+        step and job.save()
+        job.ranks[0].append(home / "data", b"later")
+        job.ranks[0].write(home / f"restart-{step}", b"later")
+        step and job.ranks[0].remove(home / f"restart-{step - 1}")
+    for folder in "store", *["home"] * are_files_restored:
+        remove_tree(tmp_path / folder)
+        os.rename(tmp_path / "backup" / folder, tmp_path / folder)
+    job.kept = kept
+    job.restart()
+    if are_files_restored or not later_saves:
+        assert (contents(home), job.workers[0].stale_files()) == (saved, [])
+    else:
+        assert job.workers[0].stale_files() == [f"{home}/data", f"{home}/restart-4"]
+
+
+@pytest.mark.skipif(os.geteuid(), reason="only root can give a file away")
+def test_a_rename_in_the_journal_of_an_earlier_release_is_undone_with_its_owners(tmp_path, home):
+    for path in home, home / "data":
+        os.chown(path, 1234, 5678)
+    (job := Job(tmp_path)).ranks[0].rename(home, tmp_path / "done")
+    for newer in *job.shared.of_job("job").rglob("access"), *job.shared.of_job("job").rglob("from.*"):
+        newer.unlink()
+    job.restart()
+    assert {(path.stat().st_uid, path.stat().st_gid) for path in (home, home / "data")} == {(1234, 5678)}

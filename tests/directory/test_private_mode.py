@@ -3,6 +3,7 @@
 import fcntl
 import os
 import subprocess
+import threading
 from contextlib import suppress
 from pathlib import Path
 
@@ -437,3 +438,33 @@ def test_removing_a_file_that_all_ranks_have_set_up_is_a_need(job):
     set_up(job, lambda calls, hear: calls.write("deck", b"a"))
     job.ranks[1].remove("deck")
     assert "needs 'deck'" in job.clash()
+
+
+@pytest.mark.parametrize("has_steps", [False, True])
+@pytest.mark.parametrize("use", ["a write", "a failed rename"])
+def test_a_common_folder_keeps_the_mode_that_one_rank_has_given_it(tmp_path, has_steps, use):
+    job = Job(tmp_path, "private", shipped={"out/old": b""}, has_steps=has_steps)
+    job.ranks[1].chmod("out", 0o700)
+    with suppress(FileNotFoundError):
+        job.ranks[0].write("out/part", b"") if use == "a write" else job.ranks[0].rename("missing", "out")
+    job.save()
+    job.restart(shares_files=True)
+    assert Path(job.ranks[0].cwd, "out").stat().st_mode & 0o777 == 0o700
+
+
+def test_a_rank_reserves_every_level_of_a_deep_makedirs(job, monkeypatch):
+    for limit in "_MOST_CPU_S", "_LONGEST_S":
+        monkeypatch.setattr(f"ebbtide.directory.reservations.{limit}", 1000)
+    monkeypatch.setattr("ebbtide.base.linux.is_asleep", lambda _: False)
+    levels, rounds = ["/".join("abcdefgh"[:depth]) for depth in range(1, 9)], threading.Semaphore(0)
+    for calls in job.ranks.values():
+        calls.files.pids = lambda: [os.getpid()]
+    job.step()
+    assert not any(map(job.ranks[0].exists, reversed(levels)))
+    monkeypatch.setattr("ebbtide.base.linux.is_asleep", lambda _: rounds.release())
+    assert rounds.acquire(timeout=60) and rounds.acquire(timeout=60)  # its reservations have been reviewed since
+    with pytest.raises(NotYet):
+        job.ranks[1].exists(levels[-1])
+    for level in levels:
+        job.ranks[0].mkdir(level)
+    assert job.ranks[1].exists(levels[-1]) and job.clash() is None

@@ -100,18 +100,6 @@ def test_blocks_may_fill_one_file_with_no_shared_folder(tmp_path):
     assert job.clash() is None
 
 
-@known("only the pieces that the job has changed are compared")
-def test_a_file_is_named_that_a_stranger_has_changed_far_from_the_jobs_write_but_during_it(tmp_path):
-    def intrude():
-        with table.open("r+b") as file:
-            os.pwrite(file.fileno(), FOREIGN, 1 << 20)
-
-    (table := tmp_path / "table").write_bytes(bytes(2 << 20))
-    write((job := Job(tmp_path)).ranks[0], table, b"own", 0, meanwhile=intrude)
-    job.restart()
-    assert job.workers[0].stale_files()
-
-
 @known("only a message shows that a rank may have heard from another")
 async def test_a_removed_file_is_not_moved_if_a_rank_may_have_heard_through_a_file_that_another_has_it(monkeypatch):
     monkeypatch.setattr(sources, "_file_system", lambda path: LUSTRE)
@@ -135,3 +123,16 @@ def test_a_cleaner_is_noticed_though_a_call_on_a_namesake_has_raced_with_a_renam
     with suppress(DirectoryError):
         job.save()
         raise AssertionError("the job is saved without its table")
+
+
+@known("a large file is compared only in the pieces that the job has changed")
+def test_a_large_file_is_named_that_a_stranger_has_changed_far_from_the_jobs_write_but_during_it(tmp_path):
+    def intrude():
+        with table.open("r+b") as file:
+            os.pwrite(file.fileno(), FOREIGN, 1 << 20)
+
+    (table := tmp_path / "table").touch()
+    os.truncate(table, sources.LARGEST_HASHED_INPUT_BYTES + 1)
+    write((job := Job(tmp_path)).ranks[0], table, b"own", 0, meanwhile=intrude)
+    job.restart()
+    assert job.workers[0].stale_files()

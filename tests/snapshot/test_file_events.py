@@ -41,7 +41,7 @@ class Recorder:
                     + [
                         key
                         for key, value in fields.items()
-                        if value is True and key not in ("by_open", "replaces", "cuts")
+                        if value is True and key not in ("by_open", "replaces", "cuts", "keeps_mode")
                     ]
                 )
             )

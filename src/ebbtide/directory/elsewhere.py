@@ -30,7 +30,7 @@ from ebbtide.base.job_ids import plain_id
 from ebbtide.directory.attempts import FENCED, JOURNAL, taking_over
 from ebbtide.directory.errors import CannotKeepFiles, Fenced
 from ebbtide.directory.evidence import Call, Note, appending, digest, is_below_a_link, read_between, state_of
-from ebbtide.directory.journal import fenced_if_missing, flush_file, intervals_in, publish
+from ebbtide.directory.journal import decode_entry, fenced_if_missing, flush_file, intervals_in, publish
 from ebbtide.directory.notices import Notices
 from ebbtide.directory.pages import PAGE_BYTES, logs_of, read_page
 from ebbtide.directory.putting_back import (
@@ -50,6 +50,7 @@ from ebbtide.store.removed_files import Point, RemovedFile
 from ebbtide.store.trees import Entry
 
 _PATIENCE_LEASES = 5  # for a worker of an older attempt to end, if its rank was in the middle of a call
+_ORIGIN = "began_from"  # beside an attempt's journal
 _STALE, _RENEWED = -1, -2  # in place of a size, in a checkpoint
 
 After = Callable[[int], None]  # gets the result of the rank's call
@@ -81,6 +82,9 @@ class Elsewhere:
         self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
         self._held: dict[int, list[Entry]] = {}  # by rank, those that it had open or mapped when it was last captured
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
+        self._listed_in: dict[
+            bytes, int
+        ] = {}  # the last interval that began with the file, while its checkpoint is kept
         self._made: set[bytes] = set()  # all that is in these files has come from the job
         self._notes: dict[bytes, Note] = {}  # of this interval
         self._timed: set[bytes] = set()  # in this interval
@@ -94,9 +98,8 @@ class Elsewhere:
             if is_founder and self.journal.exists() and not any(map(is_locked, self.journal.parent.glob("by.*"))):
                 raise Fenced
             for attempt in reversed(older):
-                fenced = parent / str(attempt) / FENCED
-                for interval in (one for one in reversed(intervals_in(fenced)) if (attempt, one) >= began_from):
-                    self._undoing.undo(fenced / str(interval))
+                self._undo(parent / str(attempt) / FENCED, attempt)
+            publish(self.journal.with_name(_ORIGIN), msgspec.msgpack.encode(began_from))
             self.journal.mkdir(exist_ok=True)
             # It lists the paths that this worker knows of. The lock on it shows that the worker is alive.
             self._list = self.journal.with_name(f"by.{self._worker}").open("wb", buffering=0)
@@ -104,6 +107,24 @@ class Elsewhere:
             self._settle_refused()
         self._interval = self.journal
         self.turn(0)
+
+    def _undo(self, fenced: Path, attempt: int) -> None:
+        """A journal can outlast the restore of a backup. The store then has no notice of its changes.
+
+        Unless it reaches back to where this attempt begins, to undo it would make files of a time that never was.
+        """
+        intervals = [fenced / str(one) for one in intervals_in(fenced) if (attempt, one) >= self._began_from]
+        origin, changed = fenced.with_name(_ORIGIN), [was for one in intervals for was in one.glob("*/was")]
+        began_here = not origin.exists() or origin.read_bytes() == msgspec.msgpack.encode(self._began_from)
+        reaches_back = attempt == self._began_from[0] or (began_here and (fenced / "0").exists())
+        if reaches_back or not changed or self._notices.has_any_of(attempt):
+            for interval in reversed(intervals):
+                self._undoing.undo(interval)
+            return
+        for record in (Record(was.parents[1], decode_entry(was.read_bytes()).path) for was in changed):
+            state = state_of(record.path)
+            if state.inode and state != record.was() and any(note.state == state for note in record.notes().values()):
+                self._mark_stale(state)
 
     def _settle_refused(self) -> None:
         for path, record in sorted(self._undoing.refused.items(), reverse=True):
@@ -375,6 +396,8 @@ class Elsewhere:
             if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
                 record.mark("foreign")
                 record.mark("linked")
+            if 0 < state.size <= LARGEST_HASHED_INPUT_BYTES and state == record.was():
+                record.keep_checksums(state.size)
         was = record.was()
         note = self._notes.setdefault(path, Note(state=was))
         if state != note.state and not record.explains_the_file():
@@ -446,7 +469,9 @@ class Elsewhere:
             state = state_of(path)
             with suppress(FileNotFoundError):
                 state = Record(self._interval, path).was()
-            if state.mode or self._was_there.get(path, True):
+            if state.mode:
+                self._listed_in[path] = int(self._interval.name)
+            if path in self._listed_in or self._was_there.get(path, True):  # a visit to that checkpoint brings it back
                 states.append(state)
             else:  # it was a temporary file
                 del self._was_there[path]
@@ -472,6 +497,8 @@ class Elsewhere:
 
     def forget_before(self, interval: int) -> int:
         """Returns the oldest interval that is kept."""
+        for path in [path for path, listed_in in list(self._listed_in.items()) if listed_in < interval]:
+            self._listed_in.pop(path, None)
         *old, kept = [number for number in intervals_in(self.journal) if number <= interval] or [0]
         for number in old:
             remove_tree(self.journal / str(number))

@@ -73,6 +73,9 @@ class Notices:
         time.sleep(max(self._begun_at + self.lease_s - _now(), 0))
         return noticed(self._blobs, self.job, point, self.attempt)
 
+    def has_any_of(self, attempt: int) -> bool:
+        return bool(self._blobs.keys(f"jobs/{self.job}/elsewhere/{attempt}/"))
+
     def give(self, interval: int, state: Entry) -> None:
         _insist(self.begin)
         _insist(partial(give_notice, self._blobs, self.job, (self.attempt, interval), state))

@@ -225,6 +225,9 @@ class Noter:
                 self._look(path)
                 if os.path.lexists(path):
                     self.note("wrote", path)
+            case SetAttributes(path, keeps_mode=False):
+                self.note("gave a mode", path)
+                self._note_anew(path)
             case Remove(path):
                 self._remove(path)
                 self._entered.discard(path)
@@ -356,7 +359,8 @@ class Noter:
             self._look(path)
             self._count_look(path)
         elif os.path.isdir(os.path.dirname(path)) and self._relative(path) not in self.uses.set_up:  # by `note_link`
-            self.note("made" if folder else "wrote", path)
+            for use in ("made", "gave a mode") if folder else ("wrote",):
+                self.note(use, path)
 
     def _remove(self, path: str) -> None:
         self._look(path)
@@ -378,7 +382,8 @@ class Noter:
                 self._recent_of(new + below).is_own = self._recent_of(old + below).is_own
                 if self._recent_of(new + below).is_own:
                     self._note_scratch(new + below, old + below)
-                self.note("made" if is_folder else "wrote", new + below)
+                for use in ("made", "gave a mode") if is_folder else ("wrote",):
+                    self.note(use, new + below)
                 self._note_anew(new + below)
                 if self._relative(old + below) in self.uses.of("appended"):
                     self.note("appended", new + below)

@@ -3,6 +3,7 @@
     was             the state before the first change
     access          the owner and extended attributes, if the name has gone or they may have changed
     piece.<n>       old bytes, as in a tree's journal; all of them, if the name is removed or the file is mapped
+    checksums       of all the old pieces, unless the file is large; its time hides a stranger's write during a call
     by.<worker>     that worker's `Note`; see `evidence.py`
     made.<worker>   the checksums of the whole pages that its calls were about to write; see `pages.py`
     shares.<worker> and of the parts of pages
@@ -30,7 +31,7 @@ from typing import BinaryIO, Literal
 
 import msgspec
 import xxhash
-from msgspec import Struct
+from msgspec import Struct, structs
 
 from ebbtide.directory.evidence import (
     Call,
@@ -45,6 +46,7 @@ from ebbtide.directory.evidence import (
 from ebbtide.directory.journal import decode_entry, pieces_between, publish, read_piece
 from ebbtide.directory.pages import PAGE_BYTES, Logs, Writes, logs_of
 from ebbtide.directory.putting_back import access_of, make_file, put_beside, set_access, sync_with_folders, writable
+from ebbtide.directory.saving import checksum_in, checksum_of
 from ebbtide.snapshot.file_events import END
 from ebbtide.store.removed_files import Access
 from ebbtide.store.trees import PIECE_BYTES, Entry
@@ -113,15 +115,25 @@ class Record:
                     return self.mark("foreign")
                 publish(piece, data, durably=True)
 
+    def keep_checksums(self, size: int) -> None:
+        with suppress(FileNotFoundError, NotADirectoryError, PermissionError), open(self.path, "rb") as file:
+            publish(self.folder / "checksums", b"".join(map(checksum_of, read_between(file, 0, size))), durably=True)
+
+    def _has_its_other_pieces(self, file: BinaryIO, was: Entry) -> bool:
+        was, kept = structs.replace(was, checksums=_contents(self.folder / "checksums")), self._pieces()
+        pieces = enumerate(read_between(file, 0, was.size) if was.checksums else ())
+        return all(number in kept or checksum_of(piece) == checksum_in(was, number) for number, piece in pieces)
+
     def keep_time(self, is_the_jobs: bool) -> None:
         with suppress(FileNotFoundError, NotADirectoryError):
             kept = KeptTime(self.path, os.lstat(self.path).st_mtime_ns, is_the_jobs)
             publish(self.folder.with_suffix(".time"), msgspec.msgpack.encode(kept))
 
-    def keep_access(self) -> None:
+    def keep_access(self, present_name: bytes = b"") -> None:
         if not (self.folder / "access").exists():
             with suppress(FileNotFoundError, NotADirectoryError):
-                publish(self.folder / "access", msgspec.msgpack.encode(access_of(self.path)), durably=True)
+                access = access_of(present_name or self.path)
+                publish(self.folder / "access", msgspec.msgpack.encode(access), durably=True)
 
     def explains_the_file(self, inode: int | None = None) -> bool:
         """Whether the job may have put the file in its present state. Other workers may be writing it meanwhile.
@@ -181,6 +193,8 @@ class Record:
     ) -> bool:
         notes = by_worker.values()
         calls = [call for note in notes for call in note.calls]
+        if not self._has_its_other_pieces(file, was):
+            return False
         if self.has("mapped"):
             return self._has_known_pages(file, was, state.size, calls)
         is_alone = len(by_worker.keys() - {_UNDO}) == 1 and not any(note.has_overlapped for note in notes)

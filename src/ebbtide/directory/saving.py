@@ -30,6 +30,7 @@ from ebbtide.store.trees import PIECE_BYTES, Entry, SavedTree
 
 _BASE = "base"
 _SUM_BYTES = 8
+_AFTER_UNWRITTEN = 3  # iterations begin at -2, and an entry that its rank has not written has 0
 _SLACK_BYTES = 64 << 10  # a stream with less than this unused is not worth storing again
 
 
@@ -150,6 +151,8 @@ def checksum_in(entry: Entry, number: int) -> bytes:
 
 def _with_history(entry: Entry, uses: Uses) -> Entry:
     (_, last), stamps = uses.of("wrote").get(entry.path, (0, 0)), uses.stamps.get(entry.path, (0, 0))
+    if stat.S_ISDIR(entry.mode) and (span := uses.of("gave a mode").get(entry.path)):
+        last = span[1] + _AFTER_UNWRITTEN
     is_appended, set_up = entry.path in uses.of("appended"), uses.set_up.get(entry.path)
     return structs.replace(entry, written_in=last, is_appended=is_appended, set_up=set_up, stamps=stamps)
 

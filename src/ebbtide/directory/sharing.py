@@ -31,6 +31,7 @@ Use = Literal[
     "altered",  # wrote a file that it had set up
     "made",  # a folder
     "made first",  # and was given to understand that no other rank had
+    "gave a mode",  # to a folder, so that its copy counts rather than those of ranks that have only worked in it
     "locked",
     "locked to read",
     "removed",

@@ -38,6 +38,7 @@ class Undoing:
         if not (is_blocked := not all(map(self._may_undo, renamed.values()))):
             for record in renamed.values():  # the proof of one rests on others, which go as they are undone
                 record.before_undoing(is_vague=True)
+            _find_owners(renamed)
             _rename_back(renamed)
         returning = {path for path in renamed if not os.path.lexists(path)}
         for record in _in_order_of_undoing(records):
@@ -96,6 +97,16 @@ def _put_times_back(interval: Path, changed: set[bytes]) -> None:
             has_no_contents = stat.S_IFMT(state_of(kept.path).mode) in (stat.S_IFDIR, stat.S_IFLNK)
             if has_no_contents and (kept.is_the_jobs or kept.path in changed):
                 os.utime(kept.path, ns=(kept.modified_ns, kept.modified_ns), follow_symlinks=False)
+
+
+def _find_owners(records: dict[bytes, Record]) -> None:
+    """Earlier releases kept no owners, and their renamed files return as copies. A folder is known by a file in it."""
+    names = {state_of(path).inode: path for path in records}
+    for old, record in records.items():
+        new = names.get(record.was().inode or -1, b"")
+        while old in records and new in records:
+            records[old].keep_access(new)
+            old, new = os.path.dirname(old), os.path.dirname(new)
 
 
 def _rename_back(records: dict[bytes, Record]) -> None:

@@ -137,10 +137,10 @@ def _on_paths(
                 yield Read(path, opened=False)
             if os.path.isfile(path):
                 yield Write(path, path, max(arguments[1], 0), END, cuts=True)
-        case "chmod" | "fchmodat" | "fchmodat2" | "chown" | "lchown" | "fchownat":
+        case "chmod" | "fchmodat" | "fchmodat2":
             yield SetAttributes(path)
-        case "utime" | "utimes" | "futimesat" | "utimensat":
-            yield SetAttributes(path)
+        case "chown" | "lchown" | "fchownat" | "utime" | "utimes" | "futimesat" | "utimensat":
+            yield SetAttributes(path, keeps_mode=True)
         case "mkdir" | "mkdirat":
             yield Create(path, folder=True)
         case "symlink" | "symlinkat":
@@ -212,7 +212,7 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     path = present_name(tree, path, inode)
     unlinked = path.endswith(procfs.DELETED) and not os.path.lexists(path)
     if name in ("fchmod", "fchown"):
-        return None if unlinked else SetAttributes(path)
+        return None if unlinked else SetAttributes(path, keeps_mode=name == "fchown")
     if name in ("flock", "fcntl"):
         return _on_lock(task, name, arguments, path) if tree.watches_reads and not unlinked else None
     position, flags = procfs.position_and_flags(task.tid, descriptor)

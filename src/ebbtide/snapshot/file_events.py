@@ -71,6 +71,7 @@ class SetAttributes(Struct, frozen=True):
     """The mode, owner or times of a file, folder or link are about to change."""
 
     path: str
+    keeps_mode: bool = False
 
 
 class Read(Struct, frozen=True):
