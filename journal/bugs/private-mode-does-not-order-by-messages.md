@@ -23,6 +23,6 @@ It waits while a rank that has just looked for the same name runs on, for up to 
 **Left.** In a constructor or `setup`, before its first message, a block that has looked first may still make a folder that another has made. Released jobs have every block run
 `if exists: rmtree` and then `mkdir` there. Up to the answer, their calls are those of a claim, and each needs the opposite answer.
 
-A rank at first reserved only four names at a time. An independent tester (a model) saw `if not exists: makedirs` of five new levels fail in 15 of 32 tries. It now reserves sixteen.
+A rank at first reserved only four names at a time. An independent tester (a model) saw `if not exists: makedirs` of five new levels fail in 15 of 32 tries. It now reserves sixteen (`test_a_rank_reserves_every_level_of_a_deep_makedirs`).
 
 **Test.** `tests/directory/test_private_mode.py` and `tests/directory/test_on_a_cluster.py`. What is left is in `tests/known_issues/test_files.py`.

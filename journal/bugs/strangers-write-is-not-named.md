@@ -1,11 +1,15 @@
 # A stranger's write to an outside file can go unnamed
 
-Status: open
+Status: partly fixed
 
-**Found by** its author (a model). Seed 1109 of `python -m tests.directory.second_writer` shows it. The write survives, and the job goes on with it in the file.
+**Found by** its author (a model). Seed 1109 of `python -m tests.directory.second_writer` showed it. The write survives, and the job goes on with it in the file.
 
-**Cause.** It falls within one of the job's own calls, so the file's time does not show it. The proof reads only the pieces of 1 MiB that the job has changed.
+**Cause.** It falls within one of the job's own calls, so the file's time does not show it. The proof read only the pieces of 1 MiB that the job had changed.
 
-**Left.** To see it, the worker would have to hash the whole file after each save. That was not built.
+**Fix.** Before a file first changes after a save, the journal gets the checksums of all its pieces. A rollback names the file if any other piece differs.
 
-**Test.** `tests/known_issues/test_files.py`.
+**Cost.** COST
+
+**Left.** That is done only up to 64 MiB. The rank waits while the file is read, so a job that adds a row to a file of a terabyte would stand still for most of its time.
+
+**Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.
