@@ -142,7 +142,7 @@ def test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed():
 
 
 def test_an_untraced_host_needs_no_shared_folder():
-    launch = SimpleNamespace(spec=SimpleNamespace(program=None, entry="job.py:Job"), shared=None)
+    launch = SimpleNamespace(spec=SimpleNamespace(program=None, entry="job.py:Job"), shared=None, code_key="")
     context = SimpleNamespace(launch=launch, order=SimpleNamespace(job="j", term=1), code=Path(), scratch=Path())
     site = rank_setup._site(context, is_traced=False)
     assert site.mode != "shared" or site.shared

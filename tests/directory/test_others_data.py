@@ -11,6 +11,9 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base.folders import remove_tree
+from ebbtide.control.core.outbox import Fence
+from ebbtide.control.core.store_requests import DeleteKeys
+from ebbtide.control.store_io import perform
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
@@ -477,3 +480,14 @@ def test_a_rename_in_the_journal_of_an_earlier_release_is_undone_with_its_owners
         newer.unlink()
     job.restart()
     assert {(path.stat().st_uid, path.stat().st_gid) for path in (home, home / "data")} == {(1234, 5678)}
+
+
+@pytest.mark.parametrize("end", ["stopped", "deleted"])
+def test_a_host_that_wakes_changes_nothing_though_its_job_has_no_later_attempt(tmp_path, home, end):
+    job = Job(tmp_path, "private", has_shared=False, code_key="jobs/job/code.zip")
+    job.store.blobs.put("jobs/job/code.zip", [b"code"])
+    job.ranks[0].write(home / "result", b"early")
+    perform(job.store.blobs, Fence("job", 1) if end == "stopped" else DeleteKeys(job.store.blobs.keys("jobs/job/")))
+    with pytest.raises(Fenced):
+        job.ranks[0].write(home / "result", b"late")
+    assert (home / "result").read_bytes() == b"early"

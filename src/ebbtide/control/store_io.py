@@ -8,7 +8,7 @@ from msgspec import structs
 
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import store_requests as requests
-from ebbtide.control.core.outbox import Adopt, Discard, StoreRequest
+from ebbtide.control.core.outbox import Adopt, Discard, Fence, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
 from ebbtide.store import mapped_files, markers
 from ebbtide.store.arrival import has_arrived
@@ -16,7 +16,7 @@ from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
 from ebbtide.store.bundle import check_bundle, delete_bundle
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import is_all_there
-from ebbtide.store.notices import has_notices
+from ebbtide.store.notices import fence_before, has_notices
 from ebbtide.store.origin import origin_folder
 from ebbtide.store.redundancy import DamagedError, undoing_writes
 from ebbtide.store.removed_files import release_removed
@@ -46,6 +46,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case Discard(job, upload, key):
             delete_bundle(blobs, key)
             CheckpointStore(blobs, job, origin_folder(upload)).erase()
+        case Fence(job, term):
+            fence_before(blobs, job, term + 1)
         case ProbeStore(job):
             blobs.put(key := f"jobs/{job}/probe-{secrets.token_hex(8)}", [b""])
             blobs.delete([key])

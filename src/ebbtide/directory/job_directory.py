@@ -67,6 +67,7 @@ class Site(Struct, frozen=True, kw_only=True):
     watched: bool = True  # if no tracer tells of the ranks' files, the mode must be shared, and only the end is saved
     has_steps: bool = True  # a program has none, so nothing orders its ranks' uses of files
     lease_s: float = LEASE_S  # see `notices.py`
+    code_key: str = ""  # of the job's bundle, which is in the store until the job is deleted
 
 
 class _Parcel(Struct, frozen=True):
@@ -110,7 +111,7 @@ class JobDirectory:
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
         self.first_makers = FirstMakers()
-        self._notices = Notices(blobs, site.job, site.attempt, site.lease_s)
+        self._notices = Notices(blobs, site.job, site.attempt, site.lease_s, site.code_key)
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree
         self._unclaimed: str | None = None  # a nonce for the shared tree that this worker has built

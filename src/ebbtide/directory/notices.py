@@ -2,7 +2,7 @@
 
     jobs/<id>/elsewhere/         each file's state before a worker changed it; see `store/notices.py`
     jobs/<id>/removed/           see `store/removed_files.py`
-    jobs/<id>/begun/<attempt>    says that this attempt has replaced all earlier ones
+    jobs/<id>/begun/<attempt>    says that all earlier attempts are over; from a worker, or the controller
 
 The undo journal may be lost, or no longer reach back to where an attempt begins. So a missing record never shows that a
 file is unchanged, and each attempt compares the files with these notices.
@@ -24,9 +24,10 @@ from msgspec import structs
 from ebbtide.directory.errors import DirectoryError, Fenced
 from ebbtide.directory.evidence import state_of
 from ebbtide.directory.putting_back import access_of, contents_of, folder_for_spare, make_file
-from ebbtide.store.blobs import Blobs, BlobsError, StoreFullError
+from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, StoreFullError
 from ebbtide.store.chunks import ChunkReader
-from ebbtide.store.notices import give_notice, has_notices, noticed
+from ebbtide.store.marks import holds
+from ebbtide.store.notices import fence_before, give_notice, has_notices, noticed
 from ebbtide.store.removed_files import Point, RemovedFile, keep_removed, keep_spare, release_removed, removed_since
 from ebbtide.store.trees import Entry
 
@@ -40,16 +41,16 @@ _awaited: list[Callable[[], object]] = []
 class Notices:
     """One worker's calls on the store. They block, and those that a rank waits for outlast any outage."""
 
-    def __init__(self, blobs: Blobs, job: str, attempt: int, lease_s: float) -> None:
+    def __init__(self, blobs: Blobs, job: str, attempt: int, lease_s: float, code_key: str) -> None:
         self.job, self.attempt, self.lease_s, self.reader = job, attempt, lease_s, ChunkReader(blobs)
-        self._blobs, self._leased_until, self._begun_at = blobs, 0.0, 0.0
+        self._blobs, self._leased_until, self._begun_at, self._code_key = blobs, 0.0, 0.0, code_key
         self._removed: dict[str, tuple[int, bytes]] = {}  # by nonce: the interval and the path
         self._unguarded: dict[bytes, Entry] | None = None  # older attempts' files, if nothing fenced those at first
 
     def begin(self) -> None:
         """While the store is full this may be put off, until the job saves or changes a file elsewhere."""
         if self.attempt > 1 and not self._begun_at:
-            self._blobs.put(f"jobs/{self.job}/begun/{self.attempt}", [b"begun"])
+            fence_before(self._blobs, self.job, self.attempt)
             if self._unguarded is not None:
                 time.sleep(self.lease_s)
                 changed = [state.path for state in self._older_files() if self._unguarded.get(state.path) != state]
@@ -74,7 +75,7 @@ class Notices:
         return noticed(self._blobs, self.job, point, self.attempt)
 
     def has_any_of(self, attempt: int) -> bool:
-        return bool(self._blobs.keys(f"jobs/{self.job}/elsewhere/{attempt}/"))
+        return has_notices(self._blobs, self.job, attempt)
 
     def give(self, interval: int, state: Entry) -> None:
         _insist(self.begin)
@@ -95,6 +96,8 @@ class Notices:
     def _check_newest(self) -> None:
         if any(int(key.rpartition("/")[2]) > self.attempt for key in self._blobs.keys(f"jobs/{self.job}/begun/")):
             raise Fenced
+        if self._code_key and not any(holds(self._blobs, self._code_key + suffix) for suffix in ("", COPY_SUFFIX)):
+            raise Fenced  # the job has been deleted, and those marks with it
 
     def keep(self, interval: int, state: Entry, has_safe_journal: bool) -> None:
         """A file or folder of the user's is about to be removed."""

@@ -17,8 +17,12 @@ def give_notice(blobs: Blobs, job: str, point: Point, state: Entry) -> None:
     write_document(blobs, f"jobs/{job}/elsewhere/{point[0]}/{point[1]}/{name}", state)
 
 
-def has_notices(blobs: Blobs, job: str) -> bool:
-    return bool(blobs.keys(f"jobs/{job}/elsewhere/"))
+def has_notices(blobs: Blobs, job: str, attempt: int | None = None) -> bool:
+    return bool(blobs.keys(f"jobs/{job}/elsewhere/" + (f"{attempt}/" if attempt else "")))
+
+
+def fence_before(blobs: Blobs, job: str, attempt: int) -> None:
+    blobs.put(f"jobs/{job}/begun/{attempt}", [b"begun"])
 
 
 def noticed(blobs: Blobs, job: str, since: Point, before_attempt: float = float("inf")) -> list[Entry]:

@@ -22,7 +22,7 @@ from ebbtide.control.core.job_parts import Attempt, Copies, Restarts, Room, Stor
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.needs import width_of, within_memory
-from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.outbox import Fence, Outbox
 from ebbtide.control.core.readers import Readers
 from ebbtide.control.core.records import JobRecord, SpecRecord, TasksRecord, code_key
 from ebbtide.control.core.save_budget import SaveBudget
@@ -385,6 +385,8 @@ class Job:
             self.restarts.former_slots = dict(self.tasks.member_slots or self.tasks.held)
         self.record.only_saves = False
         self.record.may_turn_back &= not self.has_tasks or bool(self.attempt.broken and self.attempt.broken.unrestored)
+        if self.tasks.lost():  # the next attempt would do it too, but there may be none
+            self.outbox.request(Fence(self.full_id, self.record.term))
         self.tasks.free_all(now)
         self.attempt = Attempt()
         self.expect_report(None)

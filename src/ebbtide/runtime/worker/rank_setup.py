@@ -85,4 +85,5 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
         shipped_at=MIRRORED_AT if start else SHIPPED_AT,
         watched=is_traced,
         has_steps=not launch.spec.program,
+        code_key=launch.code_key,
     )
