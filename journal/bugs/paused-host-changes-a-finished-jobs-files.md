@@ -9,7 +9,12 @@ Status: partly fixed
 **Fix.** Each attempt marks its start in the store. A worker admits a change elsewhere only within a second of finding no later mark, and a new attempt waits that second.
 A new tree has only copies.
 
-**Left.** Nothing stops a call that was admitted before the pause, or a store into a map. With a shared folder the journal shows that, and the job stops by name. With none it does not.
+Another tester found that a job which was cancelled while it waited for a host had no later attempt, and that a deletion erased the marks. So the controller now writes the mark itself when it ends an attempt that has lost a task,
+and a worker also looks whether the job's code is still in the store.
+
+**Left.** The controller tries that once, and only if it has missed the host by then. So a job that stops in an outage of the store, or within seconds of the pause, has no mark until it is resumed.
+
+Nothing stops a call that was admitted before the pause, or a store into a map. With a shared folder the journal shows that, and the job stops by name. With none it does not.
 
 No check by the worker can close that gap, since the pause may fall between the check and the call, or within the kernel. Only the file system could refuse the late write, and POSIX has no way to ask for that.
 These were weighed, and not built:

@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** Before a file first changes after a save, the journal gets the checksums of all its pieces. A rollback names the file if any other piece differs.
 
-**Cost.** COST
+**Cost.** The first append to a log of 60 MiB after each save takes 19 to 20 ms, against 2 to 5 (three runs each).
 
 **Left.** That is done only up to 64 MiB. The rank waits while the file is read, so a job that adds a row to a file of a terabyte would stand still for most of its time.
 

@@ -491,3 +491,41 @@ def test_a_host_that_wakes_changes_nothing_though_its_job_has_no_later_attempt(t
     with pytest.raises(Fenced):
         job.ranks[0].write(home / "result", b"late")
     assert (home / "result").read_bytes() == b"early"
+
+
+@pytest.mark.parametrize("past", ["it was saved there", "it was rolled back there"])
+def test_a_version_that_the_job_has_left_on_another_host_is_named_when_it_returns(tmp_path, home, past):
+    job, there = Job(tmp_path, ranks=1), tmp_path / "on the first host"
+    job.save()
+    job.ranks[0].write(partial := home / "partial", b"old")
+    if is_saved := past == "it was saved there":
+        job.save()
+    partial.rename(there)
+    job.restart()
+    if is_saved:
+        job.ranks[0].write(partial, b"new")
+        job.ranks[0].remove(partial)
+    for _ in range(4):
+        job.save()
+    there.rename(partial)
+    job.restart()
+    assert job.workers[0].stale_files() == [str(partial)]
+
+
+def test_a_scratch_name_is_still_watched_once_its_rank_has_moved_away_and_back(tmp_path, home):
+    def use_for_scratch():
+        job.ranks[0].write(home / "rows", b"trial")
+        job.ranks[0].remove(home / "rows")
+
+    job = Job(tmp_path, "private", has_shared=False)
+    use_for_scratch()
+    first = job.owners[0]
+    job.move(0)
+    use_for_scratch()
+    job.save()
+    job._add(0, first, job.owners[0].pack(0))
+    job.save()
+    job.ranks[0].append(home / "rows", b"once")
+    remove_tree(tmp_path / "code.elsewhere")
+    job.restart()
+    assert job.workers[0].stale_files() == [f"{home}/rows"]

@@ -82,9 +82,9 @@ class Elsewhere:
         self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
         self._held: dict[int, list[Entry]] = {}  # by rank, those that it had open or mapped when it was last captured
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
-        self._listed_in: dict[
-            bytes, int
-        ] = {}  # the last interval that began with the file, while its checkpoint is kept
+        # A name that the job has made and removed is still listed, until this interval is forgotten. One that comes
+        # from another worker or attempt always is, since another machine may have a version of it.
+        self._listed_in: dict[bytes, int] = {}
         self._made: set[bytes] = set()  # all that is in these files has come from the job
         self._notes: dict[bytes, Note] = {}  # of this interval
         self._timed: set[bytes] = set()  # in this interval
@@ -169,8 +169,11 @@ class Elsewhere:
         self.stale[wanted.path] = self.stale.get(wanted.path, True) and is_plain and not _has_several_names(wanted.path)
         self._renewed.discard(wanted.path)
 
-    def begin(self, saved: list[Entry]) -> None:
-        """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on."""
+    def begin(self, saved: list[Entry]) -> set[bytes]:
+        """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on.
+
+        Returns the paths that the job has changed, for `assign`.
+        """
         renewed = {state.path for state in saved if state.size == _RENEWED}
         states = [state for state in saved if not state.access and (state.size >= 0 or state.path not in renewed)]
         known = {state.path: digest(state) for state in states}
@@ -201,6 +204,9 @@ class Elsewhere:
             return state.path not in known and state.path not in self.stale and self._cede(state)
 
         self._expect(states, is_excused)
+        changed = {state.path for state in (*saved, *noticed) if not state.is_only_held}
+        self._listed_in |= dict.fromkeys(changed, END)
+        return changed
 
     def _return(self, removed: RemovedFile, place: Entry) -> None:
         """Gives the user a removed file from the store: in the `place` where the job expects it, or beside that."""
@@ -252,6 +258,7 @@ class Elsewhere:
             return not is_namesake and Record(self._interval, state.path).explains_the_file(state.inode)
 
         self.assign(rank, carried.own)
+        self._listed_in |= dict.fromkeys([*carried.own, *(state.path for state in carried.states if state.mode)], END)
         self._ceded |= carried.ceded
         for path in carried.renewed - self._renewed:
             self.renew(path)
@@ -470,8 +477,8 @@ class Elsewhere:
             with suppress(FileNotFoundError):
                 state = Record(self._interval, path).was()
             if state.mode:
-                self._listed_in[path] = int(self._interval.name)
-            if path in self._listed_in or self._was_there.get(path, True):  # a visit to that checkpoint brings it back
+                self._listed_in[path] = max(self._listed_in.get(path, 0), int(self._interval.name))
+            if path in self._listed_in or self._was_there.get(path, True):
                 states.append(state)
             else:  # it was a temporary file
                 del self._was_there[path]

@@ -122,7 +122,7 @@ class JobDirectory:
         self._parts: dict[int, Parts] = {}  # by rank
         self._unstored: set[str] = set()  # the trees that the last boundary has yet to read
         self._left: set[str] = set()  # the trees of ranks that have moved away
-        self._inherited: list[bytes] = []  # what the checkpoint's ranks had changed elsewhere, which goes with rank 0
+        self._inherited: set[bytes] = set()  # what earlier attempts have changed elsewhere, which goes with rank 0
         self._outside: dict[int, Uses] = {}  # as in `RankFiles`, for the ranks that are yet to be added
 
     def begin(self, trees: Sequence[SavedTree] = (), shares_files: bool = False) -> None:
@@ -134,8 +134,7 @@ class JobDirectory:
             with suppress(BlobsError):
                 self._notices.begin()
             states = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
-            self._open_elsewhere(began_from, is_founder=True).begin(states)
-            self._inherited = [state.path for state in states if not state.is_only_held]
+            self._inherited = self._open_elsewhere(began_from, is_founder=True).begin(states)
             noted = (uses for tree in trees if tree.rank == ELSEWHERE for uses in decode_uses(tree.uses))
             self._outside = {uses.rank: uses for uses in noted}
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
