@@ -21,6 +21,6 @@ If its attributes or the user's globals then differ, or if the build has read a 
 
 Shipping whatever is listed was rejected: a constructor that filters `os.listdir()` for files that `--include` names would ship, or be refused for, all of its neighbours.
 
-Such a job is built twice at `submit`. One whose variables differ in every build, or cannot be read, counts as needing what it lists. A listing whose effect is in no variable, like one that only a hook makes, still needs `--include`.
+Such a job is built up to three times at `submit`, since a variable that differs in every build, as a time does, proves nothing. A listing that shapes no other variable, like one that only a hook makes, still needs `--include`.
 
 **Test.** `tests/job/test_first_build.py`.

@@ -295,6 +295,7 @@ def test_a_build_that_lists_folders_gets_all_of_their_files(project):
     "names",
     [
         "glob.glob('cases/*.dat')",
+        "numpy.random.permutation(glob.glob('cases/*.dat')).tolist()",
         "glob.glob('*.dat', root_dir='cases')",
         "pathlib.Path(__file__).parent.rglob('*.dat')",
         "(name for name in os.listdir('cases'))",
@@ -315,7 +316,9 @@ def test_blocks_find_the_files_that_the_build_has_only_listed(tmp_path, project,
         "HERE = pathlib.Path(__file__).parent; NAMES = sorted(one for one in HERE.iterdir() if one.suffix == '.dat')",
         "for old in glob.glob('out/*'): os.remove(old)",
         "print(os.listdir('out') if os.path.isdir('out') else 'nothing', 'will be overwritten')",
-        "import time; NAMES, NOW = glob.glob('*.dat'), time.time()",
+        "import time; NAMES, NOW = [name for name in os.listdir() if name.endswith('.dat')], time.time()",
+        "import threading; LOCK = threading.Lock(); os.listdir()",
+        "FIRST = next(pathlib.Path('/').rglob('*')).is_absolute()",
     ],
 )
 def test_a_listing_that_does_not_shape_the_job_ships_nothing(project, top):

@@ -44,7 +44,10 @@ class BuildReport(Struct, frozen=True):
     looked_at: set[Path]  # as in `TrialCopy`
     read: set[Path]
     listed: set[Path]
-    variables: bytes | None  # a hash of the job and of the user's globals, if a listing may have shaped them
+    variables: set[tuple[str, str, bytes]]  # with their hashes, if a listing may have shaped them
+
+
+_Builder = Callable[..., BuildReport]
 
 
 def build(
@@ -61,8 +64,8 @@ def build(
     with exiting_on_termination(), ExitStack() as cleanup:
         folder = Path(tempfile.mkdtemp(prefix="ebbtide-build-")).resolve()
         cleanup.callback(remove_tree, folder)
-        variables = {**variables, **python_path(variables)}
-        attempt = partial(_build_in_copy, folder, dict(params), set(optional), variables, python)
+        call = partial(fresh.call, variables={**variables, **python_path(variables)}, python=python)
+        attempt = partial(_build_in_copy, folder, call, partial(_build_here, dict(params), set(optional)))
         built = attempt(planning(plan, target, include), sees_all=True)
         chosen = planning(plan, target, include, built.seen)
         if data := _unnamed_data(chosen, built, listed=set()):
@@ -89,7 +92,7 @@ def python_path(variables: Mapping[str, str]) -> dict[str, str]:
     return {"PYTHONPATH": os.pathsep.join(map(os.path.abspath, value.split(os.pathsep)))} if value else {}
 
 
-def _check_inputs(chosen: Plan, built: BuildReport, attempt: Callable[..., BuildReport]) -> None:
+def _check_inputs(chosen: Plan, built: BuildReport, attempt: _Builder) -> None:
     unshipped = {path.resolve() for path in built.looked_at.difference(chosen.files)}
     if found := unshipped & {Path(one.path).resolve() for one in built.inputs}:
         advice = (
@@ -108,14 +111,15 @@ def _outline(built: BuildReport) -> tuple[int, set[tuple[tuple[str, ...], str | 
     return built.blocks, {(one.names, one.dataset) for one in built.inputs}
 
 
-def _needs_what_it_lists(chosen: Plan, built: BuildReport, attempt: Callable[..., BuildReport]) -> bool:
+def _needs_what_it_lists(chosen: Plan, built: BuildReport, attempt: _Builder) -> bool:
     """Whether the build has read any of that, or gives another job with only the files that blocks would have."""
     if not built.listed.difference(*((path, *path.parents) for path in chosen.files)):
         return False
     if any(built.listed.intersection((path, *path.parents)) for path in map(Path, built.seen.data)):
         return True
     try:
-        return not built.variables or attempt(chosen, sees_all=False).variables != built.variables
+        differing = attempt(chosen, sees_all=False).variables - built.variables
+        return bool(differing and differing & attempt(chosen, sees_all=False).variables)  # a time differs in any two
     except JobError:
         return True
 
@@ -153,15 +157,7 @@ def _unnamed_data(chosen: Plan, built: BuildReport, listed: set[Path]) -> list[P
     return data
 
 
-def _build_in_copy(
-    folder: Path,
-    params: dict[str, Any],
-    optional: set[str],
-    variables: Mapping[str, str],
-    python: str,
-    chosen: Plan,
-    sees_all: bool,
-) -> BuildReport:
+def _build_in_copy(folder: Path, call: _Builder, build_here: _Builder, chosen: Plan, sees_all: bool) -> BuildReport:
     """Every build runs at one path, since the job's variables may hold it. The first one's files are kept."""
     top, first = folder / "copy", folder / "first"
     with ExitStack() as cleanup:
@@ -170,15 +166,14 @@ def _build_in_copy(
             cleanup.callback(first.rename, top)
             cleanup.callback(remove_tree, top)
         top.mkdir()
-        root = TrialCopy(top).place_of(chosen.root)
         try:
-            return fresh.call(partial(_build_here, top, chosen, params, optional, sees_all), root, variables, python)
+            return call(partial(build_here, top, chosen, sees_all), TrialCopy(top).place_of(chosen.root))
         except JobError as error:
             error.args = (str(error).replace(str(top), ""),)
             raise
 
 
-def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[str], sees_all: bool) -> BuildReport:
+def _build_here(params: dict[str, Any], optional: set[str], top: Path, chosen: Plan, sees_all: bool) -> BuildReport:
     copy = TrialCopy(top, chosen.copies)
     inputs = _Inputs(copy, [chosen.file.parent, Path.cwd()])
     program = TrialProgram(chosen, copy).enter()
@@ -198,15 +193,16 @@ def _build_here(top: Path, chosen: Plan, params: dict[str, Any], optional: set[s
     state_only = job.state_only is True
     read, listed = copy.read | copy.found_by_name(), copy.found_by_listing()
     with copy.unwatched():
-        uses = copy.looked_at, read, listed, _hash_variables(job) if listed or not sees_all else None
+        uses = copy.looked_at, read, listed, _hash_variables(job) if listed or not sees_all else set()
     return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, *uses)
 
 
-def _hash_variables(job: Job) -> bytes | None:
-    """None if any of them cannot be read."""
-    own = {name: public_globals(module) for name, module in sorted(sys.modules.items()) if is_own(module)}
-    found = fingerprint([job, own])
-    return found.digest if found.is_whole else None
+def _hash_variables(job: Job) -> set[tuple[str, str, bytes]]:
+    """The job's attributes and the user's globals, and the names of each holder's, since one may be missing."""
+    holders = {name: public_globals(module) for name, module in sys.modules.copy().items() if is_own(module)}
+    holders[""] = vars(job) | {"<with its slots>": job}
+    named = ((holder, *item) for holder, own in holders.items() for item in (*own.items(), ("", sorted(own))))
+    return {(holder, name, fingerprint(value).digest) for holder, name, value in named}
 
 
 class _Inputs:

@@ -18,6 +18,7 @@ from ebbtide.job.loading.shipping import version_of
 
 _COPIED_AT_A_LOOK_BYTES = 256 << 20  # compiled code may open a file unseen, after Python has asked whether it exists
 _RESOLVERS = os.path.realpath.__code__, Path.resolve.__code__  # which work alike if the file is missing
+_MATCHES = "TrialCopy._matching.<locals>.matches"
 _EVENTS_THAT_READ = {"ctypes.dlopen", "os.link", "os.rename", "os.truncate", "os.utime", "sqlite3.connect"}
 _EVENTS_THAT_NAME = {"os.chdir", "os.chmod", "os.remove", "os.rmdir"}
 
@@ -103,12 +104,10 @@ class TrialCopy:
 
         @functools.wraps(search)
         def matches(*arguments: Any, **options: Any) -> Iterator[Any]:
-            with self._lock:
-                before = set(self._listed)
-                found, root = list(search(*arguments, **options)), os.fsdecode(options.get("root_dir") or "")
-                originals = (self._look_for(Path(root, os.fsdecode(one)), 0) for one in found)
-                self._listed = before.union(filter(None, originals))
-            yield from found
+            for one in search(*arguments, **options):
+                original = self._look_for(Path(os.fsdecode(options.get("root_dir") or ""), os.fsdecode(one)), 0)
+                self._listed.update([original] if original else [])
+                yield one
 
         return matches
 
@@ -142,9 +141,10 @@ class TrialCopy:
     def _list(self, path: Any) -> None:
         if folder := self._look_for(path, 0):
             self._folders_read.add(folder)
+            is_by_pattern = any(one.f_code.co_qualname == _MATCHES for one, _ in traceback.walk_stack(sys._getframe()))
             with self.unwatched(), suppress(OSError):
                 for original in folder.iterdir():
-                    self._listed.add(original)
+                    self._listed.update([] if is_by_pattern else [original])
                     with suppress(OSError):
                         self._show(original, is_shipped=False)
 
