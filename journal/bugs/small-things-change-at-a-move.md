@@ -11,10 +11,12 @@ Status: partly fixed
 | A program that bound itself to its old cores, with a whole `cpu_set_t`, left its worker's. | The library made the same call. | The same. |
 | In plain mode, `SO_PEERCRED` had the host's process id. | It was not translated. | It is. |
 | In plain mode, a robust mutex stayed locked when its process ended. | The kernel looks for the host's id in it. | The tracer puts that in before an exit, a fatal signal or the rank's own SIGKILL. An `exec` stops the rank by name, since it may yet fail. |
+| `getrusage` counted page faults, switches and the peak of memory from zero. | Only its times were carried over. | The image has the rest, and the tracer adds them. |
+| `/proc/thread-self` showed the whole process, and in plain mode lacked `children`. | It was taken for `/proc/TID`. | It leads to `/proc/PID/task/TID`. |
 
 **Cost.** A capture after a listing of 10,000 names took 15 to 23 ms, against 6 to 8 (three runs each).
 
-**Still open.** `getrusage` counts page faults from zero, since only its times are carried over. [The manual](../../docs/limits.md#what-changes-at-a-move) lists more of the kind,
+**Still open.** A process that polls `getrusage` is patched to call the stub, which adds only the times. Saved threads may stand within that code, so it was left as it is. [The manual](../../docs/limits.md#what-changes-at-a-move) lists more of the kind,
 among them the order of a listing and the numbers of closed files outside the rank's own folders.
 
 **Test.** `tests/snapshot/test_moves.py` has one for each row. What is open is in `tests/known_issues/test_moves.py`.

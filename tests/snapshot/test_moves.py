@@ -287,3 +287,31 @@ last = create()
         monkeypatch.setattr(timers, "_PR_TIMER_CREATE_RESTORE_IDS", -1)
     assert await printed(before, after, calls.clear, mode=mode) == "0 5001 5002 [0, -1, 0]"
     assert len(calls) < 1000
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_the_counts_of_page_faults_and_the_peak_of_memory_go_on_after_moves(mode):
+    before = """
+def fault():
+    page = mmap.mmap(-1, 4096)
+    for _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)
+    b"." * (60 << 20)
+out, into = os.pipe()
+if not os.fork(): fault(), os._exit(0)
+os.wait()
+if not os.fork(): fault(), os.write(into, b"."), time.sleep(1000)
+fault(), os.read(out, 1)
+def usages(): return [resource.getrusage(who) for who in (0, 1, -1)]
+earlier = usages()
+"""
+    after = """
+os.kill(int(open("/proc/thread-self/children").read()), 9), os.wait()
+for then, now, more in zip(earlier, usages(), (0, 0, 30_000)):
+    assert then.ru_minflt + more <= now.ru_minflt < then.ru_minflt + more + 29_000, (then, now)
+    assert then.ru_maxrss <= now.ru_maxrss < 1.5 * then.ru_maxrss, (then, now)
+"""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=before, after=after), mode=mode) as run:
+        await run.until_printed()
+        await run.move()
+        await run.move()
+        await run.finish()

@@ -70,11 +70,13 @@ _THREADS_QUESTIONS: list[Call] = [
     ("prctl", Prctl.GET_TID_ADDRESS, ANSWER),
     ("prctl", Prctl.GET_PDEATHSIG, ANSWER),
     ("prctl", Prctl.GET_TIMERSLACK),
+    ("getrusage", resource.RUSAGE_THREAD, ANSWER),
 ]
 _PROCESSES_QUESTIONS: list[Call] = [
     ("prctl", Prctl.GET_CHILD_SUBREAPER, ANSWER),
     ("prctl", Prctl.GET_THP_DISABLE),
     ("brk", 0),
+    ("getrusage", resource.RUSAGE_SELF, ANSWER),
     ("getrusage", resource.RUSAGE_CHILDREN, ANSWER),
 ]
 
@@ -301,14 +303,17 @@ class Capture:
         if leader.pid not in self._tree.watches and procfs.size(status["RssAnon"]) >= WORTH_WATCHING_BYTES:
             self._tree.watches[leader.pid] = WriteWatch(leader)
         for task, thread in zip(tasks, process.threads, strict=True):
-            stack, tid_address, death_signal, slack = stub.ask_all(task, _THREADS_QUESTIONS)
+            stack, tid_address, death_signal, slack, usage = stub.ask_all(task, _THREADS_QUESTIONS)
+            thread.counts = cpu_time.counts(task, resource.RUSAGE_THREAD, usage.written)
             thread.signal_stack, thread.tid_address = stack.written[:24], tid_address.number
             thread.death_signal, thread.timer_slack_ns = death_signal.number, slack.result
         # SIGCHLD's flags matter even without a handler.
         changed = int(status["SigCgt"], 16) | int(status["SigIgn"], 16) | 1 << signal.SIGCHLD - 1
         signals = [which for which in range(1, 65) if changed >> which - 1 & 1]
         questions = [*_PROCESSES_QUESTIONS, *(("rt_sigaction", which, 0, ANSWER, 8) for which in signals)]
-        adopts_orphans, no_huge_pages, heap_end, usage, *actions = stub.ask_all(leader, questions)
+        adopts_orphans, no_huge_pages, heap_end, own_usage, usage, *actions = stub.ask_all(leader, questions)
+        process.counts = cpu_time.counts(leader, resource.RUSAGE_SELF, own_usage.written)
+        process.children_counts = cpu_time.counts(leader, resource.RUSAGE_CHILDREN, usage.written)
         process.signal_actions = {which: action.written[:32] for which, action in zip(signals, actions, strict=True)}
         process.adopts_orphans, process.no_huge_pages = adopts_orphans.number, no_huge_pages.result
         process.layout[_HEAP_END] = heap_end.result

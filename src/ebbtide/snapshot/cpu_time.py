@@ -12,6 +12,7 @@ from contextlib import suppress
 from itertools import pairwise
 
 from ebbtide.snapshot import clocks, procfs, stub, vdso, x86_64
+from ebbtide.snapshot.head import Counts
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
@@ -35,6 +36,7 @@ STOPS: dict[str, When] = {
     "getrusage": [[NOT_FROM_THE_STUB], [Test(0, [resource.RUSAGE_CHILDREN & 0xFFFFFFFF])]],
     "times": ALWAYS,
 }
+_COUNTS, _COUNTS_AT = struct.Struct("14q"), 32
 _OF_A_THREAD = 4  # in the id of a CPU clock
 _TIME_FIELDS = 14, 15, 16, 17  # of /proc/PID/stat
 _POLLS, _POLLS_WITHIN_NS = 100, 100 * 10**6  # so many readings within this much CPU time count as polling
@@ -74,6 +76,9 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> No
         *own, unit_ns = _READINGS[name]
         if not after.result:
             add(task, arguments[1], _earlier_ns(tree, task, name, which), unit_ns)
+            if name == "getrusage":
+                total = counts(task, which, task.read(arguments[1], _COUNTS_AT + _COUNTS.size))
+                task.write(arguments[1] + _COUNTS_AT, _COUNTS.pack(*total.words))
             if which in own and _is_polling(task, name):
                 _patch(tree, task, name, after.ip)
 
@@ -84,6 +89,13 @@ def add(task: Task, address: int, nanoseconds: int, unit_ns: int = 1) -> None:
     """To a `timespec` or a `timeval`."""
     (seconds, part), per_second = task.read_words(address, 2), 10**9 // unit_ns
     task.write(address, struct.pack("2q", *divmod(seconds * per_second + part + nanoseconds // unit_ns, per_second)))
+
+
+def counts(task: Task, which: int, usage: bytes) -> Counts:
+    """For the kernel's answer to `getrusage`."""
+    notes = task.process
+    earlier = {resource.RUSAGE_SELF: notes.earlier_counts, resource.RUSAGE_CHILDREN: notes.earlier_children_counts}
+    return Counts(_COUNTS.unpack_from(usage, _COUNTS_AT)) + earlier.get(which, task.earlier_counts)
 
 
 def write_table(tree: Tree, task: Task) -> None:

@@ -194,6 +194,15 @@ class Unfinished(Struct):
     socket_options: dict[int, int] = {}  # as far as they have been asked for; a timeout is in nanoseconds
 
 
+class Counts(Struct, frozen=True, array_like=True):
+    """What follows the times in a `rusage`: the peak of memory, and then counters."""
+
+    words: tuple[int, ...] = (0,) * 14
+
+    def __add__(self, other: "Counts") -> "Counts":
+        return Counts((max(self.words[0], other.words[0]), *map(int.__add__, self.words[1:], other.words[1:])))
+
+
 class Thread(Struct, kw_only=True):
     id: int
     registers: bytes
@@ -212,6 +221,7 @@ class Thread(Struct, kw_only=True):
     policy: int
     personality: int
     cpu_ns: int
+    counts: Counts = Counts()
 
 
 class PosixTimer(Struct):
@@ -257,6 +267,8 @@ class Process(Struct, kw_only=True):
     adopts_orphans: int = 0
     no_huge_pages: int = 0
     start_ticks: int = 0  # see `start_times`
+    counts: Counts = Counts()
+    children_counts: Counts = Counts()
 
 
 class Head(Struct, kw_only=True):

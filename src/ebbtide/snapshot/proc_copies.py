@@ -31,7 +31,7 @@ _MOST_DESCRIPTORS = 32  # that get a filter each, since the kernel limits the le
 
 def on_open(tree: Tree, task: Task, registers: Registers, path: NamedPath) -> None:
     """With namespaces. Without them, `plain` rewrites the path."""
-    found = re.fullmatch(r"/proc/(\d+)/stat", path.host)
+    found = re.fullmatch(r"/proc/(\d+)(?:/task/\d+)?/stat", path.host)
     is_restored = found and (other := tree.tasks.get(int(found[1]))) and other.process.start_ticks
     if is_restored and (copy := to_open(tree, task, path.host)):
         name = os.fsencode(tree.view.inside(copy)) + b"\0"

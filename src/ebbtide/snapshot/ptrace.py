@@ -20,7 +20,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from ebbtide.snapshot import procfs, x86_64
-from ebbtide.snapshot.head import Unfinished
+from ebbtide.snapshot.head import Counts, Unfinished
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.table import Clone, Refusal
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -167,7 +167,9 @@ class ProcessNotes(Struct):
     start_ticks: int = 0  # of a restored one; see `start_times`
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
-    restored_parent: "ProcessNotes | None" = None  # which inherits both
+    earlier_counts: Counts = Counts()
+    earlier_children_counts: Counts = Counts()
+    restored_parent: "ProcessNotes | None" = None  # which inherits all four
     cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
 
@@ -185,6 +187,7 @@ class ProcessNotes(Struct):
     def on_end(self) -> None:
         if self.restored_parent:
             self.restored_parent.earlier_children_cpu_ns += self.earlier_cpu_ns + self.earlier_children_cpu_ns
+            self.restored_parent.earlier_children_counts += self.earlier_counts + self.earlier_children_counts
 
 
 class Task:
@@ -206,7 +209,7 @@ class Task:
         self.unfinished: Unfinished | None = None
         self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when
         self._alarm: tuple[threading.Timer, float] | None = None
-        self.earlier_cpu_ns = 0  # what it used before it was restored
+        self.earlier_cpu_ns, self.earlier_counts = 0, Counts()  # what it used before it was restored
         self.script_names: tuple[bytes, bytes] | None = None  # of its last `exec`: as rewritten, and as given
         self.scratch = 0  # the address of its room for rewritten arguments, once it has any
 

@@ -114,6 +114,7 @@ def _spawn_process(tree: Tree, leaders: Mapping[int, Task], process: Process, re
     notes = tree.add(task, process.id).process
     notes.program, notes.restored_parent = os.fsdecode(process.program), leaders[process.parent].process
     notes.earlier_cpu_ns, notes.earlier_children_cpu_ns = process.cpu_ns, process.children_cpu_ns
+    notes.earlier_counts, notes.earlier_children_counts = process.counts, process.children_counts
     notes.start_ticks = process.start_ticks
     _lead(task, process)
     for child in process.ended_children:
@@ -201,7 +202,7 @@ def _finish(tree: Tree, leader: Task, process: Process) -> None:
         tasks.append(tree.add(_spawn(tree, leader, thread.id, Clone.PTHREAD | Clone.SYSVSEM), thread.id))
     for task, thread in zip(tasks, process.threads, strict=True):
         task.pid, task.process = leader.tid, leader.process
-        task.earlier_cpu_ns, task.unfinished = thread.cpu_ns, thread.unfinished
+        task.earlier_cpu_ns, task.earlier_counts, task.unfinished = thread.cpu_ns, thread.counts, thread.unfinished
         stub.run(task, _thread_calls(thread))
         task.set_mask(ALL_SIGNALS)
         with suppress(PermissionError):  # this worker itself runs at a lower priority

@@ -127,7 +127,7 @@ class View:
 
     def _proc_entry(self, task: Task, folder: str, name: str, follow: bool) -> str:
         if follow and folder == "/proc" and name in ("self", "thread-self"):
-            return str(task.pid if name == "self" else task.tid)
+            return str(task.pid) if name == "self" else f"{task.pid}/task/{task.tid}"
         if name.isdecimal() and (folder == "/proc" or folder.endswith("/task")):
             return str(self._host_id(int(name)))
         return name
