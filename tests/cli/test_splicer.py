@@ -115,3 +115,12 @@ def test_spooled_output_is_read_once_and_in_order_whenever_moves_and_checkpoints
         if now % 100 == 0:
             _, manifest = store.commit(Draft(now, 1, workers[0].cut() + workers[1].cut(), [], manifest, b"", False))
     assert [one.data for one in read_printed(store, manifest.printed)] == lines
+
+
+@pytest.mark.parametrize(("saved", "remarks"), [(b"a\n", 1), (b"a\nb\n", 0)])
+def test_a_reader_of_saved_output_is_told_if_an_ended_jobs_last_lines_were_not(saved, remarks):
+    splicer = Splicer(never_repeats=True)
+    splicer.hold([printed(0, b"a\nb\n")])
+    lines = [*splicer.saved(printed(0, saved)), *splicer.release(0, everything=True)]
+    assert "".join(line.text for line in lines if line.rank is not None) == "a\nb\n"
+    assert sum("not saved" in line.text for line in lines) == remarks

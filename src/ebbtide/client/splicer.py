@@ -99,6 +99,8 @@ class Splicer:
                 yield from self._show(printout, "" if self.is_over else ", until the next save")
         if sum(len(one.data) + _RECORD_BYTES for one in self._held) > HELD_BYTES:
             self._held = list({_stream(one): one for one in self._held}.values())
+        if self._never_repeats and any(self._shown[_stream(one)] > self._saved[_stream(one)] for one in held):
+            yield remark("the last of this output was not saved, so the job's files are from before it", self.last_at)
         waits_long = now - min(self._gaps.values(), default=now) >= GAP_S
         if waits_long and not self._has_told_of_wait:
             yield remark("some output waits for a checkpoint; `logs` without --follow shows the newest", self.last_at)
