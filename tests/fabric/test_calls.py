@@ -63,6 +63,10 @@ def test_the_bindings_of_an_older_mpich_work(build, source, wrapper):
     assert [text.split() for text in run_ranks([build(source, compiler=wrapper)], 2)] == [["2"]] * 2
 
 
+def test_a_loop_of_split_collective_writes_is_not_taken_for_one_long_wait(build):
+    assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "split_writes"], 2) == ["done\n"] * 2
+
+
 def test_a_program_of_an_older_mpich_can_make_every_reduction_that_its_own_allows(build):
     program = build("reductions.c", compiler="mpicc.mpich")
     expected = subprocess.check_output(["mpiexec.mpich", "-n", "2", program], text=True)

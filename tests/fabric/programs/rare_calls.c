@@ -5,6 +5,7 @@
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
+#include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -161,6 +162,21 @@ static void to_itself(void) {
     MPI_Win_free(&window);
 }
 
+/* Open MPI polls until a thread has written each record. */
+static void split_writes(void) {
+    MPI_File file;
+    char name[] = "records-XXXXXX";
+    assert(!chdir(getenv("TMPDIR") ?: "/tmp") && !close(mkstemp(name)));
+    MPI_File_open(MPI_COMM_SELF, name, MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE, MPI_INFO_NULL, &file);
+    for (long i = 0; i < 3000; i++) {
+        MPI_File_write_at_all_begin(file, i * sizeof i, &i, 1, MPI_LONG);
+        MPI_File_write_at_all_end(file, &i, MPI_STATUS_IGNORE);
+    }
+    MPI_File_read_at(file, 0, results, 3000, MPI_LONG, MPI_STATUS_IGNORE);
+    for (long i = 0; i < 3000; i++) assert(results[i] == i);
+    MPI_File_close(&file);
+}
+
 static void fetch_in_order(void) {
     MPI_Win window;
     long one = 1;
@@ -252,7 +268,7 @@ int main(int count, char** arguments) {
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
-               DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself));
+               DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes));
         MPI_Finalize();
     }
     puts("done");

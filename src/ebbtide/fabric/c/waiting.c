@@ -3,6 +3,7 @@
  * The rank spins for as long as its worker allows, and then sleeps between polls.
  * Every poll returns to MPI, which may have work of its own, such as a rank's messages to itself. */
 #include "fabric.h"
+#include <aio.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -50,6 +51,13 @@ void leave_call(void) {
     clock_return();
     atomic_store_explicit(&has_returned, true, memory_order_relaxed);
 }
+
+/* MPI also polls while it waits for a file, in calls that hooks.c does not wrap. Each transfer's end is that of a wait. */
+EXPORT ssize_t aio_return(struct aiocb* transfer) {
+    has_returned = true;
+    return transfer->__return_value;
+}
+EXPORT ssize_t aio_return64(struct aiocb64* transfer) { return aio_return((struct aiocb*)transfer); }
 
 void note_mpi_at_work(void) {
     end_wait();
