@@ -39,11 +39,14 @@ ledger, which on EC2 adds a minute to a `down` with the record store stopped.
 
 **A frozen EC2 machine** was given 100 s after EC2's status check had noticed it, which itself takes a minute. It now gets 30 s.
 
+**A disrupted EC2 zone** makes every listing fail, and the reaper ended nothing. It now asks by id, zone by zone, for the machines that it last saw booting
+(`tests/cloud/test_troubles.py`). That was tried only against a local mock.
+
 **Open.** That check can take longer, and nothing else sees such a machine, since its watchdog is frozen too. A listing can lag for any time, so
 `down` cannot be sure of a machine whose id it has never learned, as over an earlier release's records, which it must not convert.
 
 A reaper that has never reached a controller's host waits out a long `boot_s`: it cannot tell a lost host from a firewall, behind which it would end every slow boot.
-While any EC2 zone is disrupted, listings fail and the reaper ends nothing. It could ask by id for the machines that it has seen before, which has not been built.
+While any EC2 zone is disrupted, the reaper cannot find a frozen machine, or one that no earlier listing has shown it.
 
 **Tests.** `tests/cloud/test_leaks.py` and `tests/cloud/test_reaper.py`; the open cases are in
 `tests/known_issues/test_machines.py`.

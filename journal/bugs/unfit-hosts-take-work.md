@@ -12,9 +12,8 @@ A Slurm node that reaches the controller by a name for loopback offers the addre
 An untraced machine with no shared folder now keeps a job's directory on its own disk, and a job that spans it and another fails by name. So such an own host is `unfit` only beside one that allows tracing.
 A host that lacks a job's Python ends only the attempt, so a job whose Python is nowhere fails after `max_rollbacks` tries. At a cloud's cap a job goes back to a barred machine once, and then waits while it is exchanged, which begins at once. One whose own processes crash or are killed does not wait.
 
-**Still open.**
+Slurm is told to leave out the nodes of machines that were of no use to a job within the hour, if `sbatch --test-only` says that enough others are free at once. Otherwise a request could wait for ever beside an idle node that is sound.
 
-- A job may span hosts of two processor classes or modes. Putting those in the arithmetic fingerprint would strand saved jobs, and refuse fixed jobs that run rightly today.
-- Slurm is not told which nodes have failed, and may hand the same one out again. `--exclude` would need a check that the request can still be met.
+**Still open.** A job may span hosts of two processor classes or modes. Putting those in the arithmetic fingerprint would strand saved jobs, and refuse fixed jobs that run rightly today.
 
-**Test.** `tests/cloud/test_connectors.py`, `tests/control/test_bad_hosts.py` and `tests/scheduler/test_bad_machines.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.
+**Test.** `tests/cloud/test_connectors.py`, `tests/cloud/test_slurm.py`, `tests/control/test_bad_hosts.py` and `tests/scheduler/test_bad_machines.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.

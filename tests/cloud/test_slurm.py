@@ -277,3 +277,17 @@ def test_the_notice_grows_with_the_time_limit(limit_s, chosen_s, notice_s):
 def test_a_mistake_in_the_table_is_named(table, complaint):
     with pytest.raises(ConfigError, match=re.escape(complaint)):
         from_table(table, SlurmSpec)
+
+
+async def test_a_node_that_has_failed_a_job_is_left_out_unless_the_request_would_then_wait(bootstrap):
+    with local_slurm(nodes=3, cpus=1) as slurm:
+        ours = SlurmProvider(slurm.spec(setup=IDLE, options=("--exclude=n1",)), "ours")
+
+        async def node_of(token, last):
+            (machine,) = await ours.launch(token, 1, bootstrap, last)
+            return machine.id, await until(lambda: slurm.queue("%N")[machine.id], 90)
+
+        failed, node = await node_of("t-1", ())
+        await ours.terminate([failed])
+        await until(lambda: not slurm.queue(), 90)
+        assert (node, (await node_of("t-2", [failed]))[1], (await node_of("t-3", [failed]))[1]) == ("n0", "n2", "n0")

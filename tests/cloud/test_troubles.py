@@ -13,8 +13,9 @@ from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.base.service import ServiceError
 from ebbtide.cloud.ec2 import guest
-from ebbtide.cloud.ec2.launch import GuestSettings
-from ebbtide.cloud.provider import NoCapacityError, RejectedError
+from ebbtide.cloud.ec2.launch import ENLISTED_TAG, GuestSettings
+from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
+from ebbtide.cloud.reaper import Reaper, Settings
 from ebbtide.cloud.simulated import host
 from ebbtide.cloud.simulated.settings import HostSettings
 from ebbtide.cluster import shutdown
@@ -167,3 +168,16 @@ async def test_a_host_of_another_release_is_named_and_one_of_ours_keeps_no_unask
         async with lending_this_host(cluster, name="stale"):
             await until(lambda: client.job(job.id).iteration, timeout_s=90)
     assert not found_under(cluster.directory, "*.jsonl")
+
+
+async def test_the_reaper_finds_a_failed_boot_while_another_zone_is_disrupted(ec2):
+    async with opened(ec2.spec()) as provider:
+        failed, slow, ended = await provider.launch("t", 3, BOOTSTRAP)
+        reaper = Reaper(Settings(ec2.spec(), "ours", boot_s=0, lag_s=0), provider)
+        assert sorted(await reaper._never_up()) == sorted([failed.id, slow.id, ended.id])
+        ec2.client.create_tags(Resources=[slow.id], Tags=[{"Key": ENLISTED_TAG, "Value": "true"}])
+        await provider.terminate([ended.id])
+        ec2.disrupted = True
+        assert await reaper._never_up() == [failed.id]
+        with pytest.raises(CloudError):  # nobody else may take that for a whole listing
+            await provider.instances()

@@ -5,7 +5,7 @@ import os
 import random
 from pathlib import Path
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, MagicMock
+from unittest.mock import AsyncMock, MagicMock, patch
 
 import pytest
 from msgspec import structs
@@ -13,7 +13,7 @@ from msgspec import structs
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.launcher import interface, resident
 from ebbtide.launcher.ranks import ProcessRanks
-from ebbtide.protocol.control import Broken
+from ebbtide.protocol.control import Broken, TaskOrder
 from ebbtide.runtime.worker import rank_setup
 from tests.control.standins import StandInAgent
 from tests.control.test_own_hosts import Rack
@@ -143,7 +143,7 @@ def test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed():
 
 def test_an_untraced_host_needs_no_shared_folder():
     launch = SimpleNamespace(spec=SimpleNamespace(program=None, entry="job.py:Job"), shared=None, code_key="")
-    context = SimpleNamespace(launch=launch, order=SimpleNamespace(job="j", term=1), code=Path(), scratch=Path())
+    context = SimpleNamespace(launch=launch, order=TaskOrder("j", 1, 0, "worker"), code=Path(), scratch=Path())
     site = rank_setup._site(context, is_traced=False)
     assert site.mode != "shared" or site.shared
 
@@ -168,3 +168,17 @@ def test_a_job_whose_untraced_ranks_may_have_changed_outside_files_runs_again_on
     assert "cannot be undone" in (world.status(job).error or "")
     ask(world, "resume", job)
     runs(world, job, 60)
+
+
+def test_a_job_gets_off_a_bad_node_of_a_cloud_that_is_told_only_which_machines_have_failed():
+    class FirstFit(Faulty):
+        """Like Slurm, it takes the first node that is free and not excluded."""
+
+        def launch(self, now, token, wanted):
+            with patch.object(type(self.core.machines.hosts), "last", [*map(host_of, self.core.machines.passed_over)]):
+                return super().launch(now, token, wanted)
+
+    rack = FirstFit("refuses", "a", a=1, b=1)
+    rack.core.machines.set_limits(1, None)
+    job = rack.submit(1)
+    rack.until(lambda: rack.saves_on_sound_hosts(job), 600)

@@ -136,3 +136,23 @@ def test_libraries_must_be_there_for_the_first_checkpoint_that_needs_them(tmp_pa
     blobs.delete([key for key in blobs.keys("mapped/") if key.endswith(".0")])
     assert store_io.perform(blobs, FindOffer("j", refs[1], None)) is None
     assert store_io.perform(blobs, FindOffer("j", refs[1], refs[0])) == refs[1]
+
+
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_workers_are_told_for_good_when_a_job_from_a_backup_may_have_run_on(is_copied, world):
+    world.core.store_arrived(world.now - 1)
+    job = world.start()
+    world.commands.suspend(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "suspended")
+    saved_at = world.core.jobs[job].record.saved_at
+    world.run(100)
+    world.core.store_arrived(copied_at := world.now if is_copied else saved_at - 100)
+    source = world.core.jobs[job]
+    heir = world.commands.submissions.submit(world.now, world.key(), source.spec, "sum", source=source)
+    assert heir.tasks.record.unnoted == ((saved_at, copied_at),) * is_copied
+    world.commands.resume(world.now, world.key(), job)
+    world.until(lambda: world.core.jobs[job].record.saved_at > saved_at, 60)
+    world.run(1)
+    world.take_over()
+    orders = world.core.agents.ordered(world.tasks(job)[0].machine)
+    assert {order.unnoted for order in orders} == {((saved_at, copied_at),) * is_copied}

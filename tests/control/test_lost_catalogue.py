@@ -256,6 +256,7 @@ def test_old_jobs_whose_keys_have_expired_are_taken_only_if_they_are_as_many_as_
 def cancelled(world):
     job = world.start()
     world.blobs.put(world.core.jobs[job].code_key, [b"code"])
+    world.until(lambda: world.status(job).saved)
     world.commands.cancel(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "cancelled")
     world.run(1)
@@ -281,6 +282,8 @@ def test_a_job_that_had_ended_and_was_resumed_before_the_loss_repeats_no_attempt
     for _ in range(2):
         world.blobs.put(f"jobs/{folder}/begun/{(lost := world.status(job).term + 1)}", [b"begun"])
         accept_loss(world)
+        with world.restoring(job):
+            assert (work := world.core.jobs[job].work).may_have_passed(work.resume_point)
         resume(world, job)
         assert world.status(job).term > lost
 

@@ -72,3 +72,9 @@ def test_a_job_that_an_older_release_failed_for_hidden_state_is_resumed_from_set
     world.commands.resume(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "running")
     assert world.coordinator(job).directive.restore is None
+
+
+def test_its_workers_are_told_that_it_may_have_changed_outside_files_already(world: World, job: str) -> None:
+    for order in world.core.agents.ordered(world.tasks(job)[0].machine):
+        ((since, until),) = order.unnoted
+        assert since == world.core.jobs[job].submitted.submitted_at < until <= world.now

@@ -1,13 +1,17 @@
 """See journal/bugs/small-errors-in-bills.md."""
 
+import asyncio
+import os
+import signal
+import time
 from unittest.mock import Mock
 
 import pytest
 
 from ebbtide.control.core.records import TasksRecord
 from ebbtide.control.core.tasks import TaskSet
-from ebbtide.control.shell import metrics
 from ebbtide.control.shell.clock import ClusterClock
+from tests.cloud.test_simulated import bench  # noqa: F401
 from tests.control.test_clock import BILLED, HOUR_S, clocks  # noqa: F401
 from tests.control.world import SLOTS, World
 from tests.known_issues.shown import Shown, expect
@@ -29,18 +33,6 @@ def test_each_period_of_a_very_long_job_has_its_own_cost():
     expect(max(tasks.record.slot_s.values()) == 1, "one period has the cost of several")
 
 
-def test_the_bills_metric_takes_back_the_minute_that_a_dead_machine_never_began(monkeypatch):
-    monkeypatch.setattr(metrics, "generate_latest", lambda _: b"")
-    (world := World()).start()
-    timings, (machine,) = metrics.Timings(), world.cloud.live.values()
-    world.run(machine.launched_at + 58 - world.now)
-    world.cloud.capacity = 0
-    world.kill_machine(machine.id, closing=False)
-    world.run(3)
-    metrics.render(timings, Mock(), world.core, world.core.fleet_sample(world.now))
-    expect(timings.billed_s == 60, f"it can never fall below {timings.billed_s} s")
-
-
 def test_jobs_that_took_turns_under_an_earlier_release_save_no_boots():
     world = World(max_machines=1)
     for job in [world.submit(workers=SLOTS) for _ in range(4)]:
@@ -49,3 +41,17 @@ def test_jobs_that_took_turns_under_an_earlier_release_save_no_boots():
         world.until(lambda job=job: world.status(job).state == "completed", 200)
     world.run(120)
     expect(world.report().fixed_machine_minutes < world.report().machine_minutes + 1, "each seems to save a boot")
+
+
+async def test_a_paused_simulated_cloud_does_not_bill_a_machine_that_has_ended(bench):  # noqa: F811
+    status = await (await bench.start(speed=100)).status()
+    (machine,) = await bench.boot("t", 1)
+    os.kill(bench.process.pid, signal.SIGSTOP)
+    try:
+        os.killpg(bench.agent(machine), signal.SIGKILL)
+        killed_at = time.time()
+        await asyncio.sleep(2)
+    finally:
+        os.kill(bench.process.pid, signal.SIGCONT)
+    late_s = await bench.entry(machine, "ended_s") - (killed_at - status.origin) * status.speed
+    expect(late_s < 60, f"it is billed for {late_s:.0f} s after its end")

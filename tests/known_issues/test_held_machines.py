@@ -8,7 +8,6 @@ from ebbtide.launcher.interface import Activity
 from ebbtide.runtime.worker.core import Worker
 from tests.control.world import World
 from tests.known_issues.shown import Shown, expect
-from tests.scheduler.test_fit import FILLER, Preempting
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any processor time outside MPI passes for progress")
@@ -30,14 +29,3 @@ def test_no_machine_is_bought_for_a_job_whose_ranks_cannot_move():
     world.scale(job, 8)
     world.until(lambda: world.coordinator(job).declined)
     expect(len(world.cloud.ever) == 1, "a machine has booted in vain")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="a wide worker is not counted on to move")
-def test_a_job_preempts_others_though_a_wide_worker_must_move_for_it_too():
-    pool = Preempting(2)
-    for machine in pool.machines():
-        pool.put(f"ordinary-{machine}", {machine: 1}, width=2)
-        pool.put(f"filler-{machine}", {machine: 2}, turn=FILLER)
-    wide = pool.submit("wide", 1, width=4)
-    pool.run(600)
-    expect(wide.size, f"it still waits, and has preempted {pool.preempted}")

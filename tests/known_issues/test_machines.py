@@ -9,8 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ebbtide.cloud.provider import CloudError
-from ebbtide.cloud.reaper import BootTimer, FreezeTimer, Reaper, Settings
+from ebbtide.cloud.reaper import BootTimer, FreezeTimer
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster import shutdown
 from tests.cloud.test_ec2 import BOOTSTRAP, ec2, opened  # noqa: F401
@@ -60,16 +59,6 @@ def test_a_job_that_first_sleeps_for_200_s_keeps_its_machines_with_no_controller
 def test_a_reaper_that_has_never_reached_a_controller_waits_for_no_long_boot():
     reaper = BootTimer(boot_s=300, lag_s=15)
     assert any(reaper.overdue(shown(False), age, LAUNCHED_AT + age) for age in range(120))
-
-
-@pytest.mark.xfail(reason="EC2 then answers only questions by id", raises=CloudError, strict=True)
-async def test_the_reaper_finds_a_failed_boot_while_another_zone_is_disrupted(ec2):  # noqa: F811
-    async with opened(ec2.spec()) as provider:
-        (machine,) = await provider.launch("t", 1, BOOTSTRAP)
-        reaper = Reaper(Settings(ec2.spec(), "ours", boot_s=0, lag_s=0), provider)
-        assert await reaper._never_up() == [machine.id]
-        ec2.disrupted = True
-        assert await reaper._never_up() == [machine.id]
 
 
 @pytest.mark.xfail(reason="nothing of ours runs there after SIGKILL", raises=AssertionError, strict=True)

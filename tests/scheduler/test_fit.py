@@ -182,3 +182,13 @@ def test_in_a_drawn_pool_an_urgent_job_starts_if_it_can_and_nobody_is_preempted_
         assert urgent.size
     assert urgent.size or not pool.preempted
     assert len(set(pool.preempted)) == len(pool.preempted)
+
+
+def test_a_job_preempts_others_though_a_wide_worker_must_move_for_it_too():
+    pool = Preempting(2)
+    for machine in pool.machines():
+        pool.put(f"ordinary-{machine}", {machine: 1}, width=2)
+        pool.put(f"filler-{machine}", {machine: 2}, turn=FILLER)
+    wide = pool.submit("wide", 1, width=4)
+    pool.run(600)
+    assert wide.size

@@ -41,6 +41,14 @@ class Instance(Struct, frozen=True):
     ends_at: float | None = None  # when the cloud will end it, if that is so soon that jobs should leave
 
 
+class PartlyListedError(CloudError):
+    """No listing could be made, but these machines, which were booting at the last one, could be looked up."""
+
+    def __init__(self, cause: str, instances: list[Instance]) -> None:
+        super().__init__(cause)
+        self.instances = instances
+
+
 def with_choice(token: str, choice: int) -> str:
     """A token says which of `ProviderSpec.choices` it is for, so that a repeat by any leader asks for the same one."""
     return f"{token}-c{choice}" if choice else token

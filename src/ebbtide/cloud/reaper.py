@@ -19,7 +19,7 @@ from msgspec import Meta, Struct
 from ebbtide.base.history import History
 from ebbtide.base.service import run_service
 from ebbtide.cloud.leader_watch import LeaderWatch, keep_watching
-from ebbtide.cloud.provider import Instance, Provider
+from ebbtide.cloud.provider import Instance, PartlyListedError, Provider
 from ebbtide.cloud.registry import RegisteredSpec, open_provider
 from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.cloud.understudy import run_with_understudy
@@ -137,7 +137,10 @@ class Reaper:
 
     async def _never_up(self) -> list[str]:
         asked_at, cloud_time = time.monotonic(), -math.inf
-        listing = await self._provider.instances()
+        try:
+            listing = await self._provider.instances()
+        except PartlyListedError as error:
+            listing = error.instances
         if self._boots.has_new(listing):  # only the age of such a machine is taken from the cloud's clock
             cloud_time = await self._provider.now() - (time.monotonic() - asked_at)
         return self._boots.overdue(listing, asked_at, cloud_time)

@@ -39,6 +39,7 @@ from ebbtide.directory.saving import Base, Survey, forget_before, store_tree, wr
 from ebbtide.directory.shared_folder import ELSEWHERE_FOLDER, NO_SHARED_FOLDER, SharedFolder
 from ebbtide.directory.sharing import Uses, decode_uses, encode_uses
 from ebbtide.directory.shipped import SHIPPED_AT, Shipped
+from ebbtide.directory.unnoted import Unnoted
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.setup import is_within
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer
@@ -68,6 +69,7 @@ class Site(Struct, frozen=True, kw_only=True):
     has_steps: bool = True  # a program has none, so nothing orders its ranks' uses of files
     lease_s: float = LEASE_S  # see `notices.py`
     code_key: str = ""  # of the job's bundle, which is in the store until the job is deleted
+    unnoted: tuple[tuple[float, float], ...] = ()  # see `unnoted.py`
 
 
 class _Parcel(Struct, frozen=True):
@@ -110,7 +112,7 @@ class JobDirectory:
         self._start = os.path.normpath(site.shipped_at / site.start)
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
-        self.first_makers = FirstMakers()
+        self.first_makers, self._unnoted = FirstMakers(), Unnoted(site.unnoted)
         self._notices = Notices(blobs, site.job, site.attempt, site.lease_s, site.code_key)
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree
@@ -135,6 +137,7 @@ class JobDirectory:
                 self._notices.begin()
             states = [one for tree in trees if tree.rank == ELSEWHERE for one in tree.entries(self._reader)]
             self._inherited = self._open_elsewhere(began_from, is_founder=True).begin(states)
+            self._unnoted.clear(state.path for state in states if not state.is_only_held)
             noted = (uses for tree in trees if tree.rank == ELSEWHERE for uses in decode_uses(tree.uses))
             self._outside = {uses.rank: uses for uses in noted}
             self._trees = {tree.rank: tree for tree in trees if tree.rank != ELSEWHERE}
@@ -366,6 +369,7 @@ class JobDirectory:
         with self._lock:
             self._turn(parcel.interval)
             elsewhere.receive(rank, parcel.elsewhere)
+            self._unnoted.clear(state.path for state in parcel.elsewhere.states if not state.is_only_held)
             (self._outside[rank],) = decode_uses(parcel.outside)
             if uses and not parcel.base:
                 self._parts[rank] = Parts(parcel.entries, uses)
@@ -390,6 +394,7 @@ class JobDirectory:
                 self.first_makers,
                 self._lock,
                 self._site.has_steps,
+                self._unnoted,
             )
             self._ranks[rank] = files
         return files

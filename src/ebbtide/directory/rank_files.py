@@ -25,6 +25,7 @@ from ebbtide.directory.reservations import Reservations
 from ebbtide.directory.room import Room, check_result
 from ebbtide.directory.sharing import FOR_EVER, Use, Uses
 from ebbtide.directory.shipped import Shipped
+from ebbtide.directory.unnoted import Unnoted
 from ebbtide.rank.intentions import MARKS
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.crossing import is_open
@@ -67,6 +68,7 @@ class RankFiles:
     first_makers: FirstMakers
     lock: threading.Lock  # the worker's, since the tracer has threads of its own
     has_steps: bool
+    unnoted: Unnoted
     count_received: Callable[[], int] = lambda: 0  # the messages that the rank has had
     pids: Callable[[], list[int]] = list  # of its processes
     _room_at_home: Room | None = None
@@ -78,7 +80,7 @@ class RankFiles:
 
     @property
     def watches_reads(self) -> bool:
-        return bool(self.noter or self.elsewhere.stale)
+        return bool(self.noter or self.elsewhere.stale or self.unnoted.spans)
 
     @property
     def temporary(self) -> str:
@@ -161,6 +163,8 @@ class RankFiles:
 
     def _before_elsewhere(self, path: str, event: FileEvent) -> Callable[[int], int | None] | None:
         elsewhere = self.elsewhere
+        if self.unnoted.spans:
+            self.unnoted.before(event)
         if elsewhere.stale:
             self._hear_of_renewals(event)
             with self.lock, naming_trouble(path):

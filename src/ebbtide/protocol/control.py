@@ -58,6 +58,7 @@ class TaskOrder(Struct, frozen=True, array_like=True, gc=False):
     term: int
     task: int
     role: Role
+    unnoted: tuple[tuple[float, float], ...] = ()  # spans of Unix time: see `directory/unnoted.py`
 
 
 class Orders(Struct, frozen=True, tag=True):

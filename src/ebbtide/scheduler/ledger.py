@@ -86,6 +86,7 @@ class Ledger:
         self._terminate_at: dict[str, float] = {}
         self._released_alive: set[str] = set()  # any other machine may have ended before it was terminated
         self._listed_at: dict[str, float] = {}  # when a listing last showed each machine
+        self._heard_at: dict[str, float] = {}
         # Queued machines that came up before a listing said when they had started, and when each was asked for.
         self._undated: dict[str, float] = {}
         self._list_at = self._merge_until = self._stepped_at = self._listening_since = now
@@ -169,8 +170,11 @@ class Ledger:
         """Whether this is the time to release the machine, if it is not needed."""
         return self.paid_s(now, machine) <= margin_s or (self._hurries and machine.id in self._inherited)
 
-    def billed_minutes(self, now: float) -> float:
-        periods = self.totals.billed_periods + sum(self._periods(now, m) for m in self.machines.values())
+    def billed_minutes(self, now: float, only_heard: bool = False) -> float:
+        """With `only_heard`, a period counts once its machine has been heard in it, or has ended."""
+        until = self._heard_at if only_heard else {}
+        periods = sum(self._periods(until.get(id, now), machine) for id, machine in self.machines.items())
+        periods += self.totals.billed_periods
         return periods * self.settings.billing_s / 60
 
     def empty(self, now: float) -> bool:
@@ -205,6 +209,7 @@ class Ledger:
         if known is None or known.token != token:
             return False
         self._seen(known)
+        self._heard_at[machine] = now
         if known.state in COMING:
             self._came_up(now, known, slots)
         if known.state not in SERVING:
@@ -597,6 +602,7 @@ class Ledger:
         self._change_totals().billed_periods += self._periods(now, machine)
         del self.machines[machine.id], self.by_state[machine.state][machine.id]
         self._listed_at.pop(machine.id, None)
+        self._heard_at.pop(machine.id, None)
         self._released_alive.discard(machine.id)
         self._by_token[machine.token] -= 1
         if not self._by_token[machine.token]:

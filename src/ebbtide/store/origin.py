@@ -25,6 +25,8 @@ from ebbtide.store.redundancy import undoing_writes
 from ebbtide.store.removed_files import point_of, removed_since
 from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, copy_tree
 
+_STALE = -1  # in place of a size; see `directory/elsewhere.py`
+
 
 class OlderFilesError(Exception):
     """An earlier release has saved the other job, with files that can only be fetched."""
@@ -113,9 +115,10 @@ def copy_states(
             inherited = structs.replace(tree, attempt=ORIGIN_TERM)
             draft.trees.append(copy_tree(reader.chunks, inherited, undoable, new_key(), new_key()))
         removed = [] if is_running or ref.final else _removed(blobs, ref.job, manifest.trees)
-        if (ran_on or removed) and (
-            expected := _states_elsewhere(blobs, ran_on or ref.job, manifest.trees_of_states) + removed
-        ):
+        expected = _states_elsewhere(blobs, ran_on or ref.job, manifest.trees_of_states) + removed
+        if not (ran_on or removed):  # the files are the user's to change, but those that were stale stay so
+            expected = [state for state in expected if state.size == _STALE and not ref.final]
+        if expected:
             listed = SavedTree(ELSEWHERE, ORIGIN_TERM, 0, "").with_entries(expected, undoable, new_key())
             draft.trees.append(copy_tree(reader.chunks, listed, undoable, new_key(), new_key()) if removed else listed)
         return store.commit(structs.replace(draft, unused_libraries=ref.unused_libraries))[0]

@@ -4,6 +4,7 @@ import asyncio
 import re
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from datetime import datetime
 from email.utils import parsedate_to_datetime
 from http import HTTPStatus
@@ -20,7 +21,15 @@ from botocore.exceptions import (
 from msgspec import structs
 
 from ebbtide.cloud.ec2.launch import DEPLOYMENT_TAG, ENLISTED, ENLISTED_TAG, TOKEN_TAG, offer_of, run_request
-from ebbtide.cloud.provider import CloudError, Instance, NoCapacityError, NoneLeftError, RejectedError, ThrottledError
+from ebbtide.cloud.provider import (
+    CloudError,
+    Instance,
+    NoCapacityError,
+    NoneLeftError,
+    PartlyListedError,
+    RejectedError,
+    ThrottledError,
+)
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.protocol.agent_settings import Bootstrap
 
@@ -72,6 +81,7 @@ class Ec2Provider:
         self._spec, self._deployment = spec, deployment
         self._ec2 = self._connect()
         self._seen: set[str] = set()  # the machines that the last listing, or a launch since, has shown to be ours
+        self._booting: dict[str, str] = {}  # those that the last listing showed with no mark, and their zones
         self._threads = ThreadPoolExecutor(THREADS, "ec2")  # its own, so that hung calls hold up nothing else
 
     async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
@@ -147,15 +157,28 @@ class Ec2Provider:
         return [Instance(item["InstanceId"], token, item["LaunchTime"].timestamp()) for item in reply["Instances"]]
 
     def _describe(self, *filters: "FilterTypeDef") -> Iterator[Instance]:
-        for item in self._items(*filters):
-            tags = _tags(item)
-            token, launched_at = tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp()
-            yield Instance(item["InstanceId"], token, launched_at, ENLISTED_TAG in tags)
+        return map(_instance, self._items(*filters))
 
     def _list(self) -> list[Instance]:
-        listed = list(self._describe({"Name": "instance-state-name", "Values": _HELD_STATES}))
-        self._seen = {instance.id for instance in listed}
-        return listed
+        try:
+            items = list(self._items({"Name": "instance-state-name", "Values": _HELD_STATES}))
+        except ClientError as error:
+            if _kind(error) is CloudError and (found := self._booting_by_id()):
+                raise PartlyListedError(str(error), found) from error
+            raise
+        self._seen = {item["InstanceId"] for item in items}
+        unmarked = (item for item in items if ENLISTED_TAG not in _tags(item))
+        self._booting = {item["InstanceId"]: item["Placement"]["AvailabilityZone"] for item in unmarked}
+        return list(map(_instance, items))
+
+    def _booting_by_id(self) -> list[Instance]:
+        """While a zone is disrupted, EC2 answers only questions by id that are all about other zones."""
+        booting, items = self._booting, []
+        for zone in set(booting.values()):
+            for batch in _batches([id for id in booting if booting[id] == zone]):
+                with suppress(ClientError):
+                    items += self._ours_by_id(batch)
+        return [_instance(item) for item in items if item["State"]["Name"] in _HELD_STATES]
 
     def _ended(self, ids: list[str]) -> Iterator["InstanceTypeDef"]:
         for batch in _batches(ids):
@@ -230,7 +253,7 @@ class Ec2Provider:
             except ClientError:  # while any zone of the region is disrupted, every search by filter fails
                 refused |= _halving(self._end, [id for id in batch if id in self._seen])
                 batch = [id for id in batch if id not in self._seen]
-                ours = self._ours_by_id(batch)
+                ours = [item["InstanceId"] for item in self._ours_by_id(batch)]
             unknown += [id for id in batch if id not in ours]
             refused |= _halving(self._end, ours)
         for error in refused.values():
@@ -241,7 +264,7 @@ class Ec2Provider:
     def _end(self, ids: list[str]) -> None:
         self._ec2.terminate_instances(InstanceIds=ids)
 
-    def _ours_by_id(self, ids: list[str]) -> list[str]:
+    def _ours_by_id(self, ids: list[str]) -> list["InstanceTypeDef"]:
         """As `_ours`, but it needs only the machines' own zone. Each unknown id costs further calls."""
         items: list[InstanceTypeDef] = []
 
@@ -250,8 +273,12 @@ class Ec2Provider:
                 items.extend(reservation["Instances"])
 
         _halving(look_up, ids)
-        tagged = {item["InstanceId"] for item in items if _tags(item).get(DEPLOYMENT_TAG) == self._deployment}
-        return [id for id in ids if id in tagged]
+        return [one for one in items if one["InstanceId"] in ids and _tags(one).get(DEPLOYMENT_TAG) == self._deployment]
+
+
+def _instance(item: "InstanceTypeDef") -> Instance:
+    tags = _tags(item)
+    return Instance(item["InstanceId"], tags.get(TOKEN_TAG, ""), item["LaunchTime"].timestamp(), ENLISTED_TAG in tags)
 
 
 async def is_no_region(spec: Ec2Spec, asked_in: str) -> bool:

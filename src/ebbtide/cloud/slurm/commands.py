@@ -44,7 +44,7 @@ class Commands:
             if _OF_THE_SITE.fullmatch(name) or not (OF_A_LAUNCHER.fullmatch(name) or looks_secret(name, value))
         } | {"SLURM_TIME_FORMAT": "%s", **({"SLURM_CONF": self.conf} if self.conf else {})}
 
-    async def run(self, program: str, *arguments: str, script: str = "") -> str:
+    async def run(self, program: str, *arguments: str, script: str = "", with_errors: bool = False) -> str:
         """Returns what the command printed. Raises `CloudError` unless it succeeded."""
         pipe = asyncio.subprocess.PIPE
         path = os.path.join(self.programs or "", program)
@@ -71,4 +71,4 @@ class Commands:
         if process.returncode:
             lines = dict.fromkeys(filter(None, errors.decode(errors="replace").splitlines()))
             raise CommandFailedError("; ".join(lines)[-1000:] or f"{program} exited with {process.returncode}")
-        return output.decode(errors="replace")
+        return (output + errors * with_errors).decode(errors="replace")

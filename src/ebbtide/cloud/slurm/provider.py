@@ -7,9 +7,10 @@ However many callers repeat a launch, and whichever replies are lost, they all r
 
 import asyncio
 import math
+import re
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -24,6 +25,7 @@ from ebbtide.protocol.agent_settings import Bootstrap
 
 FIRST_LISTING_S = 2.0  # after a change or an error. The gaps then double, up to `list_every_s`
 HELD_S = 60.0  # no call of `launch` lasts longer
+AT_ONCE_S = 10.0
 
 
 class Listings:
@@ -72,10 +74,15 @@ class SlurmProvider:
         self._marked: set[str] = set()
         self._tidied_at = self._refused_at = -math.inf
         self._refusal = ""  # of the last request for a single machine that Slurm refused
+        self._failed_on: dict[str, str] = {}  # the node of each machine in `last`, since Slurm soon forgets it
 
-    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap, last: Collection[str] = ()) -> list[Instance]:
+        """The nodes of the machines in `last` are left out, if enough others are free."""
         async with self._launching:
-            found = [one for one in await self._listings.fresh() if one.token == token]
+            listed = await self._listings.fresh()
+            nodes = self._failed_on | {one.id: one.node for one in listed if one.node}
+            self._failed_on = {id: node for id, node in nodes.items() if id in last}
+            found = [one for one in listed if one.token == token]
             found = found or await self._submit(token, count, bootstrap)
             _, first = min((one.submitted_at, one.request) for one in found)  # the numbers alone wrap round
             if any(one.is_held and one.request == first for one in found):
@@ -151,7 +158,7 @@ class SlurmProvider:
             await asyncio.to_thread(folder.write_launch, token, msgspec.json.encode(guest))
         except OSError as error:
             raise RejectedError(f"cannot write to `cloud.slurm.folder`: {error}") from None
-        options = sbatch_options(spec, self._deployment, token, count, folder)
+        options = sbatch_options(spec, self._deployment, token, count, folder) + await self._exclusion(count)
         try:
             await self._commands.run("sbatch", "--hold", *options, script=batch_script(spec, token, folder))
         except CommandFailedError as error:
@@ -168,6 +175,20 @@ class SlurmProvider:
             raise RejectedError(refusal)
         self._refusal, self._refused_at = refusal, time.monotonic()
         raise NoneLeftError(refusal)
+
+    async def _exclusion(self, count: int) -> list[str]:
+        """A request keeps its exclusion for as long as it waits, and the nodes may be sound. So it must not wait."""
+        if not self._failed_on:
+            return []
+        own = [one.partition("=")[2] for one in self._spec.options if one.startswith("--exclud")]
+        option = "--exclude=" + ",".join([*own[-1:], *sorted(set(self._failed_on.values()))])
+        trial = "--test-only", "--wrap=true", *self._spec.sbatch_options(), f"--nodes={count}", f"--ntasks={count}"
+        try:
+            said = await self._commands.run("sbatch", *trial, option, with_errors=True)
+        except CommandFailedError:
+            return []
+        starts = re.search(r"to start at (\d+) ", said)
+        return [option] if starts and int(starts[1]) <= time.time() + AT_ONCE_S else []
 
     async def _cancel(self, allocations: Iterable[Allocation]) -> None:
         """The tasks of one array take one call to slurmctld together."""

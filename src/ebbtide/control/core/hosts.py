@@ -3,7 +3,7 @@
 A cordon is kept here and not on the host, so that it holds while the host is down, and after its disk is replaced.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from statistics import median_low
 
 from ebbtide.cloud.hosts import choice
@@ -13,6 +13,10 @@ from ebbtide.control.core.records import CLUSTER, CordonRecord
 from ebbtide.protocol.api import HostState, HostView
 
 PASSED_OVER_S = 3600.0
+
+
+def with_passed_over(earlier: Mapping[str, float], now: float, names: Iterable[str]) -> dict[str, float]:
+    return {name: at for name, at in earlier.items() if now - at < PASSED_OVER_S} | dict.fromkeys(names, now)
 
 
 class Hosts:
@@ -37,8 +41,7 @@ class Hosts:
 
     def pass_over(self, now: float, machines: Iterable[str]) -> None:
         """A job cannot use these. Their hosts are taken last for a while, whatever ids their next machines have."""
-        recent = {host: at for host, at in self._passed_over.items() if now - at < PASSED_OVER_S}
-        self._passed_over = recent | dict.fromkeys(map(host_of, machines), now)
+        self._passed_over = with_passed_over(self._passed_over, now, map(host_of, machines))
 
     @property
     def last(self) -> list[str]:

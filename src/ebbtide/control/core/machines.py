@@ -8,7 +8,7 @@ from ebbtide.cloud.provider import CloudError, Instance
 from ebbtide.control import settings
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.failure_detector import FailureDetector
-from ebbtide.control.core.hosts import Hosts
+from ebbtide.control.core.hosts import Hosts, with_passed_over
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, ClusterRecord
 from ebbtide.protocol.api import PoolLimits
@@ -43,6 +43,7 @@ class Machines:
         hosts: Hosts | None,
     ) -> None:
         self.hosts = hosts  # None unless the machines are a team's own hosts
+        self.passed_over: dict[str, float] = {}  # the machines that were of no use to a job lately, and when
         self._given = given
         self._cluster = cluster
         self._speed = speed
@@ -101,6 +102,11 @@ class Machines:
         """A machine that serves no job yet, or no longer, is released at once."""
         (self.ledger.drain if machine in self.serving() else self.ledger.lost)(now * self._speed, machine, reason)
         self.needs_step = True
+
+    def pass_over(self, now: float, machines: Sequence[str]) -> None:
+        self.passed_over = with_passed_over(self.passed_over, now, machines)
+        if self.hosts:
+            self.hosts.pass_over(now, machines)
 
     def hosts_listed(self, entries: Sequence[Entry]) -> None:
         assert self.hosts

@@ -151,10 +151,9 @@ class Planner:
             self._owed |= plan.is_urgent
             if self._has_unseen and not blocked:
                 self._owed, self._order_at = True, now
-            if hosts := self._machines.hosts:
-                unlike = plan.release if any(wait.cause is Cause.ARITHMETIC for wait in plan.waits) else ()
-                barred = (machine for d in demands if d for machine in d.barred if machine in ledger.reachable)
-                hosts.pass_over(now, [*barred, *unlike])
+            unlike = plan.release if any(wait.cause is Cause.ARITHMETIC for wait in plan.waits) else ()
+            barred = (machine for d in demands if d for machine in d.barred if machine in ledger.reachable)
+            self._machines.pass_over(now, [*barred, *unlike])
             yield from self._carry_out(now, plan, seen)
             while blocked and self._unexplained and not only_recoveries:
                 reason = f"the quota is reserved, and it is behind over {blocked - 1} waiting jobs"

@@ -220,6 +220,7 @@ class TasksRecord(Record):
     slot_s: dict[int, float] = {}  # slot-seconds claimed or borrowed, times `price`, by the start of each period
     price: float = 1.0  # of each slot that it holds: a slot of a machine of half the pool's usual size costs 2
     surcharge_s: float = 0.0  # what prices have added to `slot_s` in all
+    unnoted: tuple[tuple[float, float], ...] = ()  # as in `TaskOrder`
     baseline_before: dict[int, float] = {}  # the job's `shadow_s` as each period began, for the periods in which it ran
     run_s: float = 0.0  # real seconds for which it has held any slot
     metered_at: float = 0.0

@@ -4,6 +4,7 @@ A task is one process of the job, either a worker or a coordinator. A worker's t
 slot is freed only when the runtime says that it no longer needs the task, or when the attempt ends; never on a timeout.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from copy import copy
@@ -172,6 +173,12 @@ class TaskSet:
             self._free(now, list(self.by_number))
         self.record.unheard_since = None
 
+    def add_unnoted(self, since: float, until: float) -> None:
+        """For later attempts: the job may have changed outside files in this span, and no notice of that is left."""
+        if since < until < math.inf and (since, until) not in self.record.unnoted:
+            self.record.unnoted += ((since, until),)
+            self._save()
+
     def lose(self, number: int, why: str, blame: Blame) -> TaskRecord | None:
         """Marks a task as lost, and returns it if it was not before. It keeps its slot until it is freed."""
         task = self.by_number.get(number)
@@ -263,13 +270,15 @@ class TaskSet:
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():
             if task.lost is None:
-                self._agents.order(task.machine, TaskOrder(self._full_id, attempt, number, task.role))
+                self._agents.order(
+                    task.machine, TaskOrder(self._full_id, attempt, number, task.role, self.record.unnoted)
+                )
 
     def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
         if number not in self.by_number:
             self._own_tables()
             self.by_number[number] = TaskRecord(machine, role, assignment)
-            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role))
+            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role, self.record.unnoted))
 
     def _free(self, now: float, numbers: Iterable[int]) -> None:
         self._meter(now)

@@ -113,6 +113,8 @@ def _by_state(name: str, text: str, counts: dict[str, int]) -> Metric:
 def render(
     timings: Timings, health: Health, core: Controller | None = None, fleet: Fleet | None = None, reports: int = 0
 ) -> bytes:
-    timings.billed_s = max(timings.billed_s, fleet.machine_minutes * 60 if fleet else 0.0)  # a fall would mean a reset
+    if core and fleet:  # a fall would mean a reset
+        billed_minutes = core.ledger.billed_minutes(fleet.at * core.setup.speed, only_heard=True)
+        timings.billed_s = max(timings.billed_s, billed_minutes * 60)
     state = _State(core, fleet, reports, timings.billed_s)
     return b"".join(map(generate_latest, (timings.registry, _Troubles(health), state)))

@@ -77,6 +77,7 @@ def _site(context: TaskContext, is_traced: bool) -> Site:
     return Site(
         job=context.order.job,
         attempt=context.order.term,
+        unnoted=context.order.unnoted,
         code=context.code,
         scratch=context.scratch,
         shared=launch.shared or (None if is_traced else SharedFolder(str(context.scratch.parent))),

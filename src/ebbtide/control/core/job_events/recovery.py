@@ -77,6 +77,7 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
     record.rollbacks += 1
     job.work.keep_output(loss.iteration, loss.output)
     job.set_checkpoints_aside("older_release")
+    job.tasks.add_unnoted(job.submitted.submitted_at, now)
     _try_again(job, now, f"it starts again, because {loss.what[:TEXT_CHARS]}")
 
 
@@ -160,7 +161,7 @@ def end_wait(job: Job) -> None:
 
 def found_without_records(job: Job, now: float) -> None:
     """The job is as it was when it was suspended. It may have been resumed since, and no attempt's number may recur."""
-    job.record.term += _UNRECORDED_ATTEMPTS
+    job.record.term, job.record.stood_at = job.record.term + _UNRECORDED_ATTEMPTS, None
     job.log.event(now, "adopt", "its records were lost, and have been taken from the checkpoint store")
     job.save()
 

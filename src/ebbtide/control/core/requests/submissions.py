@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.dependencies import MOST_DEPENDENCIES
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events.allocation import inherit_unnoted
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.needs import width_of
 from ebbtide.control.core.records import SpecRecord, Start
@@ -110,6 +111,8 @@ class Submissions:
             if not (core.jobs or core.archiver.record.root.generation or core.archiver.record.accepts_loss):
                 core.keys.set_complete(True)
             job = core.add_job(job_id(key), submitted, source.record.arithmetic if source else "", awaits)
+            if source:
+                inherit_unnoted(job, source)
             core.keys.reserve(now, key, job)
             core.outbox.note("request", key=key, action=f"submit {spec.name}", job=job.full_id, origin=origin)
         return job

@@ -1,0 +1,49 @@
+"""Stops a job before it repeats a change outside its directory of which no notice is left.
+
+That can happen to work which an earlier release did, or which was done after the backup from which the cluster comes.
+Only the span of time in which the job may have done it is known. So the job may read a file that was last changed
+in that span, or write it anew, but it may not build on what the file holds.
+"""
+
+import os
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+
+from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.snapshot.file_events import FileEvent, Read, Rename, Write
+
+
+class Unnoted:
+    """One worker's part. Its calls block."""
+
+    def __init__(self, spans: Sequence[tuple[float, float]]) -> None:
+        self.spans = spans
+        self._read: set[str] = set()
+        self._cleared: set[str] = set()
+
+    def clear(self, paths: Iterable[bytes]) -> None:
+        """The checkpoint has these files' states, which show any later change."""
+        self._cleared.update(map(os.fsdecode, paths) if self.spans else ())
+
+    def before(self, event: FileEvent) -> None:
+        match event:
+            case Read(path, opened=True) if self._is_in_doubt(path):
+                self._read.add(path)
+            case Write(path, _, start, end, unlinked=False) if start < end:
+                self._before_change(path, is_anew=event.cuts and not start)
+            case Rename(_, path):
+                self._before_change(path, is_anew=True)
+
+    def _before_change(self, path: str, is_anew: bool) -> None:
+        if (path in self._read or not is_anew) and self._is_in_doubt(path):
+            raise CannotKeepFiles(
+                f"{path!r} was changed before the cluster was restored or upgraded, perhaps by work that the job "
+                "now does again. Put that file back, or `touch` it if it is right, and resume the job"
+            )
+        self._cleared.add(path)
+
+    def _is_in_doubt(self, path: str) -> bool:
+        with suppress(OSError):
+            if path not in self._cleared and (found := os.stat(path)).st_size:
+                return any(since < found.st_mtime < until for since, until in self.spans)
+        return False
