@@ -21,6 +21,7 @@ from ebbtide.control.shell.server import serve
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.store import sqlite
+from ebbtide.store.backends import open_blobs
 from ebbtide.store.records import RecordsError
 from ebbtide.transport.authority import Authority
 from ebbtide.transport.identity import client_context
@@ -263,3 +264,9 @@ async def test_a_standby_forgets_why_it_once_could_not_lead(rig: Rig, monkeypatc
         await rig.start(first, leading=True)
         while await says_empty():
             await asyncio.sleep(0.02)
+
+
+async def test_the_contents_of_a_removed_file_are_served(rig: Rig) -> None:
+    key = f"jobs/{(await rig.running())['id']}/removed-contents/nonce.0"
+    open_blobs(rig.leader.blobs).put(key, [b"the only copy"])
+    assert await rig.ok("GET", f"/v1/objects/{key}?length=13") == "the only copy"

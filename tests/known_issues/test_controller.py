@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.control.test_archive import archive, ended
 from tests.control.test_outages import crash
 from tests.control.world import World
 
@@ -17,13 +16,3 @@ def test_a_job_that_dies_with_no_controller_is_charged_until_then():
     world.take_over()
     world.until(lambda: world.status(job).term == 2 and world.status(job).state == "running", 60)
     assert world.status(job).run_s >= 60
-
-
-@pytest.mark.xfail(reason="nothing compares the ages of the two stores", raises=AssertionError, strict=True)
-def test_records_that_are_older_than_the_checkpoint_store_are_warned_of():
-    backup = dict((world := World()).store)
-    archive(world, ended(world))
-    world.store = backup
-    world.take_over()
-    world.run(60)
-    assert world.core.archiver.warning or world.core.warning

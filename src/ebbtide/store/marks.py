@@ -32,6 +32,17 @@ def marked_at(blobs: Blobs, owner: str) -> float:
     return min(map(blobs.arrived_at, mark_keys(owner)))
 
 
+def terms_in(blobs: Blobs, owner: str) -> dict[str, int]:
+    """By key, the counts of the deployment's leaders that the store has."""
+    counts = {key: key.removeprefix(f"{MARKS}{owner}.term-") for key in blobs.keys(MARKS)}
+    return {key: int(count) for key, count in counts.items() if count.isdecimal()}
+
+
+def note_term(blobs: Blobs, owner: str, count: int, earlier: Sequence[str]) -> None:
+    blobs.put(f"{MARKS}{owner}.term-{count}", [b"led"])
+    blobs.delete(earlier)
+
+
 def mark_if_ours(spec: BlobsSpec, owner: str, named: Sequence[str]) -> None:
     """Marks a store for the first time. If the records name any objects, it must hold one of them."""
     unmarked, copies = open_blobs(structs.replace(spec, owner=None)), [key + COPY_SUFFIX for key in named]

@@ -9,6 +9,7 @@ import logging
 import math
 import os
 from collections.abc import Mapping
+from contextlib import suppress
 from itertools import islice
 
 from msgspec import structs
@@ -38,6 +39,10 @@ _DISPENSABLE: dict[str, type[stored.Record]] = {
     "pulse": stored.Record,
 }
 _WAY_OUT = "Restore it, or see `ebbtide serve --help` for --accept-loss"
+_OUTDATED = (
+    "the records are older than the checkpoint store, so later jobs and results are not shown. Restore both stores "
+    "from one backup; or, to get those back, move the records away and see `ebbtide serve --help` for --accept-loss"
+)
 
 log = logging.getLogger(__name__)
 
@@ -74,7 +79,7 @@ class Ownership:
     async def watch(self, leadership: Leadership, core: Controller) -> None:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
-        knows_its_jobs = not self.accept_loss
+        knows_its_jobs, is_outdated = not self.accept_loss, None
         core.store_arrived(math.inf, has_twin := isinstance(spec, DirectorySpec))
         while True:
             pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
@@ -96,7 +101,11 @@ class Ownership:
                     if knows_its_jobs and not (self._owner.marked or self._owner.earlier):
                         self._owner = structs.replace(self._owner, first_folder=folder)
                     has_twin = folder != self._owner.first_folder
-                core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at, has_twin)
+                if is_outdated is None:
+                    is_outdated = not await self._count_term(leadership, regardless=not knows_its_jobs)
+                    self._health.warn("age", _OUTDATED if is_outdated else None)
+                if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
+                    core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at, has_twin)
                 if not self._owner.marked:
                     if self._owner.earlier == ("",):
                         root = core.archiver.record.root if knows_its_jobs else None
@@ -116,8 +125,20 @@ class Ownership:
 
     def end_term(self) -> None:
         """Lifts the warnings, since only a leader keeps them up to date."""
-        for subject in "records", "mark", "archive", "copy", "machines":
+        for subject in "records", "mark", "age", "archive", "copy", "machines":
             self._health.warn(subject, None)
+
+    async def _count_term(self, leadership: Leadership, regardless: bool) -> bool:
+        """False if the checkpoint store has had a leader of which the records know nothing."""
+        name = self._settings.deployment
+        found = await asyncio.to_thread(marks.terms_in, self._blobs, name)
+        if (last := max([self._owner.terms, *found.values()])) > self._owner.terms and not regardless:
+            return False
+        self._owner = structs.replace(self._owner, terms=last + 1)
+        await leadership.commit({OWNER: stored.encode(self._owner)})
+        with suppress(BlobsError):  # as while the store is full
+            await asyncio.to_thread(marks.note_term, self._blobs, name, last + 1, list(found))
+        return True
 
     async def _check_may_claim(self, owner: OwnerRecord, records: Mapping[str, bytes]) -> None:
         if self.accept_loss:

@@ -40,7 +40,7 @@ from ebbtide.store.streamed_input import mark_cut, store_piece
 from ebbtide.store.trees import SavedTree, files_to_fetch
 
 _MOST_OFFSET = 1 << 50
-_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written)/.+")
+_READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written|removed-contents)/.+")
 
 
 async def checkpoint(call: Call) -> web.Response:

@@ -1,0 +1,44 @@
+"""Records that are restored beside a checkpoint store which has lived on."""
+
+import asyncio
+import math
+import shutil
+
+import pytest
+
+from ebbtide.control.core.controller import Controller
+from ebbtide.store import marks
+from ebbtide.store.backends import open_blobs
+from tests.control.served import serving
+
+
+@pytest.mark.parametrize("restored", [["records"], ["blobs"], ["records", "blobs"]])
+async def test_only_those_are_warned_of_and_keep_jobs_from_giving_up_checkpoints(restored, tmp_path, monkeypatch):
+    async def until(holds):
+        async with asyncio.timeout(30):
+            while not await holds():
+                await asyncio.sleep(0.02)
+
+    async def has_counted():
+        return set(marks.terms_in(open_blobs(rig.leader.blobs), "test").values()) == {count}
+
+    async def has_judged():
+        warnings[:] = (await rig.ok("GET", "/health"))["warnings"]
+        return any("are older" in one for one in warnings) or (arrivals and arrivals[-1] < math.inf)
+
+    arrivals, warnings = [], []
+    monkeypatch.setattr(Controller, "store_arrived", lambda _, at, has_twin: arrivals.append(at))
+    async with serving(tmp_path) as rig:
+        for count in 1, 2:
+            await until(has_counted)
+            await rig.stop(rig.leader.name)
+            for name in restored:
+                if count == 1:
+                    shutil.copytree(tmp_path / name, tmp_path / f"{name}.backup")
+                else:
+                    shutil.rmtree(tmp_path / name)
+                    shutil.copytree(tmp_path / f"{name}.backup", tmp_path / name)
+            arrivals.clear()
+            await rig.start(rig.leader, leading=True)
+        await until(has_judged)
+        assert any("are older" in one for one in warnings) == (restored == ["records"]) == (min(arrivals) == math.inf)
