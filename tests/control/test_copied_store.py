@@ -13,7 +13,7 @@ from ebbtide.job.output import Emitted
 from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import CopyRef
-from ebbtide.store import printed
+from ebbtide.store import mapped_files, printed
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft, output_key
 from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
@@ -156,3 +156,14 @@ def test_workers_are_told_for_good_when_a_job_from_a_backup_may_have_run_on(is_c
     world.take_over()
     orders = world.core.agents.ordered(world.tasks(job)[0].machine)
     assert {order.unnoted for order in orders} == {((saved_at, copied_at),) * is_copied}
+
+
+@pytest.mark.parametrize("is_copied", [True, False])
+def test_a_deletion_is_told_of_the_jobs_that_are_older_than_the_store(world, monkeypatch, is_copied):
+    old, told = world.start(), []
+    world.until(lambda: world.status(old).saved)
+    world.core.store_arrived(world.now * is_copied)
+    monkeypatch.setattr(mapped_files, "release", lambda _, __, older: told.append([ref.job for ref in older]) or [])
+    world.coordinator(world.start()).ends_at = 3
+    world.until(lambda: told, 600)
+    assert told == [[world.core.jobs[old].full_id] * is_copied]

@@ -38,9 +38,9 @@ def save(blobs, job, files):
     return store.commit(Draft(1, 1, [], extents, None, b"", False))[0]
 
 
-def erase(blobs, job):
+def erase(blobs, job, older=()):
     """As the controller does."""
-    if isinstance(listed := store_io.perform(blobs, ListUnneeded(job, None, 1)), Unneeded):
+    if isinstance(listed := store_io.perform(blobs, ListUnneeded(job, None, 1, older=older)), Unneeded):
         store_io.perform(blobs, DeleteKeys(listed.keys))
 
 
@@ -63,6 +63,23 @@ def test_files_are_stored_once_and_go_with_the_last_job_that_maps_them(blobs, li
         assert all(is_all_there(blobs, ref) for ref in refs.values())
         erase(blobs, job)
         del refs[job]
+    assert not blobs.keys("mapped/") and not blobs.keys("jobs/")
+
+
+@pytest.mark.parametrize("late", [["mapped/users/"], ["mapped/users/", "jobs/old/"]])
+def test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_older_jobs(blobs, libraries, late):
+    old = save(blobs, "old", libraries)
+    on_their_way = {key: bytes(blobs.get(key)) for folder in late for key in blobs.keys(folder)}
+    blobs.delete(list(on_their_way))
+    save(blobs, "new", libraries)
+    save(blobs, "unlike", libraries[:1])
+    for job in "new", "unlike":
+        erase(blobs, job, (old,))
+    assert len(streams(blobs)) == len(late)  # the other's too, while nothing shows what the old job needs
+    for key, data in on_their_way.items():
+        blobs.put(key, [data])
+    assert is_all_there(blobs, old)
+    erase(blobs, "old", (old,))
     assert not blobs.keys("mapped/") and not blobs.keys("jobs/")
 
 

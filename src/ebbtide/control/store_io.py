@@ -64,13 +64,13 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case requests.ListUnneeded(job, None):
-            mapped_files.release(blobs, job)
+            mapped_files.release(blobs, job, request.older)
             return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
         case requests.ListUnneeded(job, int(keep_from), _, imageless, attempt):
             sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
             keys = {*store.obsolete(keep_from), *Catalogue(blobs).out_of_date(sizes, attempt)}
             if imageless:
-                keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job)}
+                keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job, request.older)}
                 keys.update(() if imageless[0].has_failed else release_removed(blobs, job))
             return requests.Unneeded(sorted(keys), sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))
         case requests.DeleteKeys(keys):

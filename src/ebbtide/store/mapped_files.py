@@ -15,14 +15,17 @@ import secrets
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
+from functools import cache, partial
 from itertools import accumulate
 
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, Span, Spares
 from ebbtide.store.marks import holds
 from ebbtide.store.redundancy import DamagedError, put_twice, read_document, undoing_writes, write_document
-from ebbtide.store.scrub import Scrub
+from ebbtide.store.scrub import Scrub, spans_in
 
 PACKS = "mapped/"
 QUIET_GAPS_S = (0.25, 0.25, 0.5, 1.0, 1.0, 2.0)  # between looks at a pack that does not grow, until it is given up
@@ -52,22 +55,37 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
     return spans
 
 
-def release(blobs: Blobs, job: str) -> list[str]:
+def release(blobs: Blobs, job: str, older: Sequence[CheckpointRef] = ()) -> list[str]:
     """For a job that never runs again. It may be repeated, or pause anywhere for any time.
+
+    The store may be a copy that still lacks the entries of the jobs with `older` checkpoints, so those are read too.
 
     Returns the job's own notes of its packs, which may be deleted now.
     """
-    notes = blobs.keys(f"jobs/{job}/{PACKS}")
+    notes, streams_of = blobs.keys(f"jobs/{job}/{PACKS}"), cache(partial(_streams_of, CheckpointReader(blobs)))
     for key in notes:
         pack = key.removeprefix(f"jobs/{job}/")
         # Only what is listed before the pack is closed is deleted, since its writer might not have opened it yet.
         objects = [one for one in blobs.keys(f"{pack.rpartition('/')[0]}/") if one.startswith(f"{pack}.")]
         blobs.delete([entry := _users(pack) + job, entry + COPY_SUFFIX])
+        if _has_user(blobs, pack):
+            continue
+        needing = (ref.job for ref in older if (streams := streams_of(ref)) is None or pack in streams)
+        if heir := next((other for other in needing if other != job), None):
+            _enter(blobs, heir, pack)
+            continue
+        blobs.delete([pack + _OPEN])
         if not _has_user(blobs, pack):
-            blobs.delete([pack + _OPEN])
-            if not _has_user(blobs, pack):
-                blobs.delete(objects)
+            blobs.delete(objects)
     return notes
+
+
+def _streams_of(reader: CheckpointReader, ref: CheckpointRef) -> set[str] | None:
+    """The keys of those that the checkpoint's images need, or None if that cannot be read."""
+    with suppress(DamagedError):
+        images = (extent for extent in reader.manifest(ref).extents if extent.kind == "image")
+        return {span.key for image in images for span in spans_in(reader, image)}
+    return None
 
 
 def scrub_entries(scrub: Scrub, blobs: Blobs, job: str) -> None:

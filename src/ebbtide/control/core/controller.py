@@ -292,6 +292,10 @@ class Controller:
         jobs = [job.id for job in self.active.values() if job.restarts.awaits_checkpoint and not job.is_stopped]
         return f"the checkpoint store may be half copied: it lacks saved work of {', '.join(jobs)}" if jobs else None
 
+    def _older_checkpoints(self) -> tuple[CheckpointRef, ...]:
+        older = (job for job in self.jobs.values() if job.submitted.submitted_at < self._context.store.arrived_at)
+        return tuple(ref for job in older if not job.work.is_final for ref in job.record.checkpoints[-1:])
+
     def stored_bytes(self) -> int:
         return self.archiver.totals.stored_bytes + self.storage.total_bytes()
 
@@ -414,8 +418,8 @@ class Controller:
             self._lose_machine(now, machine)
         for machine in actions.power_off:
             self.agents.release(machine)
-        self.archiver.advance(now, self.retention.erasing)
-        self.retention.advance(now)
+        self.archiver.advance(now, self.retention.erasing, self._older_checkpoints)
+        self.retention.advance(now, self._older_checkpoints)
         self.storage.advance(now)
         self._store_request_ended = False
         if not self._roll_calls.holds_orders(now):

@@ -14,9 +14,12 @@ from msgspec import structs
 
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, Outcome, Unneeded
+from ebbtide.job.spec import CheckpointRef
 
 RETRY_S = 5.0
 _AT_ONCE = 4
+
+OlderCheckpoints = Callable[[], tuple[CheckpointRef, ...]]  # gives `ListUnneeded.older`
 
 
 class GarbageCollector:
@@ -39,14 +42,14 @@ class GarbageCollector:
         self._waiting.pop(job, None)
         self._in_flight.pop(job, None)
 
-    def advance(self, now: float) -> None:
+    def advance(self, now: float, older: OlderCheckpoints) -> None:
         if now < self._paused_until:
             return
         due = (listing for due_at, listing in self._waiting.values() if now >= due_at)
         for listing in list(islice(due, _AT_ONCE - len(self._in_flight))):
             del self._waiting[listing.job]
-            self._in_flight[listing.job] = listing
-            self._outbox.request(listing)
+            self._in_flight[listing.job] = request = structs.replace(listing, older=older())
+            self._outbox.request(request)
 
     def done(self, now: float, request: ListUnneeded | DeleteKeys, outcome: Outcome) -> None:
         """Ignores the store_requests of another queue, and of a job that was dropped meanwhile."""

@@ -17,7 +17,7 @@ from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import LingeringTasks
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import LINGER_S, Archiver
-from ebbtide.control.core.garbage import RETRY_S, GarbageCollector
+from ebbtide.control.core.garbage import RETRY_S, GarbageCollector, OlderCheckpoints
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.late_writes import LateWrites
 from ebbtide.control.core.outbox import Outbox
@@ -79,13 +79,13 @@ class Retention:
         self._outbox.note("forgotten", job=job.id)
         self._erase(now, job.id)
 
-    def advance(self, now: float) -> None:
+    def advance(self, now: float, older: OlderCheckpoints) -> None:
         if self._emptied and now >= self._recheck_at:
             self._recheck_at = now + _CHECK_EVERY_S
             for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:
                 self._erase(now, job)
-        self.erasures.advance(now)
-        self.late_writes.advance(now)
+        self.erasures.advance(now, older)
+        self.late_writes.advance(now, older)
         if now < self._check_at or not (self._tuning.retain_s or self._tuning.max_ended_jobs):
             return
         self._check_at = now + _CHECK_EVERY_S

@@ -67,6 +67,7 @@ class ListUnneeded(StoreRequest, frozen=True):
     serial: int = 0  # tells this listing from others of the same job
     imageless: tuple[CheckpointRef, ...] = ()  # all its checkpoints, if it can never run again and so needs no image
     attempt: int = 0  # as in its record
+    older: tuple[CheckpointRef, ...] = ()  # of other jobs, from before the store came here: see `mapped_files.release`
 
 
 class Unneeded(Struct, frozen=True):
