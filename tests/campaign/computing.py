@@ -11,7 +11,8 @@ NAME_PREFIX = "computing-"
 # Only a job with slack begins to share, and these compete for the host's processors with the whole campaign.
 # With so much slack one whole core would cost as little as sharing, so they must also stay wide.
 PROGRAM_LIMITS = {"stretch": 8.0, "min_workers": 4}
-PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
+# The Python job's fixed-size time is about a second in all, which is less than one start takes among the others.
+PYTHON_LIMITS = {"stretch": 100.0, "min_workers": 6}
 TERMS = 500_000  # take about 5 ms to sum
 
 
