@@ -177,7 +177,8 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         click.echo("No controller answered, so unfinished jobs go on from their checkpoints at the next `ebbtide up`.")
     if outcome.terminated:
         click.echo(f"Terminated {output.count(len(outcome.terminated), 'machine')} that no controller had released.")
-    kept = f"Erased {cluster.directory}." if erase else f"Its results stay in {cluster.directory}, for the next `up`."
+    folders = ", ".join(map(str, [cluster.directory] if erase else deployment.data_folders(cluster.deployment)))
+    kept = f"Erased {folders}." if erase else f"Its results stay in {folders}, for the next `up`."
     if outcome.elsewhere:
         click.echo(f"No machine is left, and no process on this host. {kept}")
         click.echo(f"Stop these wherever they still run: {', '.join(outcome.elsewhere)}.")
@@ -220,11 +221,16 @@ def _state(cluster: "Cluster", service: Service, local: bool) -> str:
 
 
 @click.command()
+@click.option("--folders", is_flag=True, help="Only list the folders that a backup of this host needs.")
 @json_option
 @cluster_option
-def services(place: Path | None, as_json: bool) -> None:
+def services(place: Path | None, folders: bool, as_json: bool) -> None:
     """List the cluster's services, and which controller leads."""
     cluster = _attach(place)
+    if folders:
+        from ebbtide.cluster.deployment import data_folders
+
+        return click.echo("\n".join(map(str, data_folders(cluster.deployment))))
     local = cluster.local_services()
     rows = [
         {

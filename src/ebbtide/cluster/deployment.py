@@ -174,27 +174,35 @@ def records_prefix(deployment: Deployment, etcd: EtcdConfig) -> str:
     return f"{etcd.prefix}{deployment.name}/"
 
 
+def data_folders(deployment: Deployment) -> list[Path]:
+    """The directory, and the folders outside it in which this host has the deployment's data or settings."""
+    directory = deployment.directory
+    named = [*(directory / name for name in OURS), directory / (deployment.config.stores.checkpoints or "")]
+    for service in list_services(directory):
+        named.append(service.folder)
+        if service.kind in ("etcd", "garage"):
+            data = msgspec.json.decode((service.folder / SETTINGS).read_bytes()).get("data", "data")
+            named.append(service.folder / data)
+    found = {path.resolve() for path in (directory, *named) if not path.is_file()}
+    return [directory, *sorted(path for path in found - {directory.resolve()} if found.isdisjoint(path.parents))]
+
+
 def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
     config, stores, directory = deployment.config, deployment.config.stores, deployment.directory
-    places = [str(path.resolve()) for name in OURS if (path := directory / name).is_symlink()]
+    places = list(map(str, data_folders(deployment)[1:]))
     if other_users(directory, deployment.name):
         places.append(str(directory / CHECKPOINTS))
     if stores.s3:
         places.append(f"the bucket {stores.s3.bucket}")
     elif stores.checkpoints and not any(Path(stores.checkpoints).is_relative_to(directory / name) for name in OURS):
-        places.append(stores.checkpoints)
+        places += [stores.checkpoints] * (stores.checkpoints not in places)
     if stores.etcd:
         places.append(f"the keys under {records_prefix(deployment, stores.etcd)} in etcd")
     if (shared := _shared_part(deployment)) and not shared.exists() and config.spread:
         places.append(f"{shared}, on the hosts that mount it,")
     if config.spread and len(hosts := {config.cloud.host, *config.controller_hosts, *config.store_hosts}) > 1:
         places.append(f"{directory} on each other host among {', '.join(sorted(hosts))}")
-    for service in list_services(directory):
-        if service.kind in ("etcd", "garage"):
-            data = msgspec.json.decode((service.folder / SETTINGS).read_bytes()).get("data", "data")
-            if not (volume := (service.folder / data).resolve()).is_relative_to(directory.resolve()):
-                places.append(str(volume))
     if slurm := config.cloud.slurm:
         places.append(str(Path(slurm.folder, deployment.name).expanduser()))
     return places
