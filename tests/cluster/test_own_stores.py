@@ -100,6 +100,26 @@ def test_the_manuals_backup_restores_deleted_and_suspended_jobs(replicated, star
     shutil.rmtree(cluster.directory.with_suffix(".old"))
 
 
+@pytest.mark.parametrize("replicated", [False, True])
+def test_the_manuals_backup_takes_data_behind_a_link_or_on_another_volume(replicated, start_cluster, tmp_path):
+    cluster = start_cluster(replicated=replicated, controllers={"count": 1})
+    first = complete(cluster)
+    cluster.down()
+    (volume := tmp_path / "other volume").mkdir()
+    for member in (*cluster.services("etcd"), *cluster.services("garage")):
+        settings, data = member.folder / "settings.json", (member.folder / "data").rename(volume / member.name)
+        settings.write_text(json.dumps(json.loads(settings.read_text()) | {"data": str(data)}))
+    if not replicated:
+        (cluster.directory / "records").symlink_to((cluster.directory / "records").rename(volume / "records"))
+    follow_manual("To back up", cluster, tmp_path)
+    with cluster.client() as client:
+        client.delete(first[0])
+    follow_manual("To restore", cluster, tmp_path)
+    assert digests(cluster) == [first]
+    cluster.down(erase=True)
+    shutil.rmtree(cluster.directory.with_suffix(".old"))
+
+
 def test_stores_that_are_not_there_yet_are_waited_for(cluster, tmp_path):
     job = complete(cluster)
     await_archived(cluster)
