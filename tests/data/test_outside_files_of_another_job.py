@@ -51,3 +51,35 @@ def test_the_files_of_a_job_that_stopped_at_its_save_are_its_users_to_change(cli
     eventually(lambda: client.job(job).state == "suspended", 100)
     (tmp_path / "rows").write_text("edited")
     assert client.result(go_on().id) == "edited."
+
+
+REMOVES = """
+import os, time, ebbtide
+class Job(ebbtide.Job):
+    blocks = 1
+    def __init__(self, path): self.path = path
+    def setup(self, block): return {}
+    def step(self, block, state):
+        if os.path.exists(self.path + ".go"):
+            os.remove(self.path)
+            raise ValueError
+        time.sleep(0.05)
+"""
+
+
+def test_a_file_that_the_other_job_had_removed_can_be_fetched_from_one_that_never_ran(client, tmp_path):
+    (tmp_path / "job.py").write_text(REMOVES)
+    (path := tmp_path / "input").write_text("the only copy")
+    target, params = f"{tmp_path}/job.py:Job", {"path": str(path)}
+    first, blocker = (client.submit(target, one, workers=1).id for one in (params, {"path": "never"}))
+    client.suspend(eventually(lambda: client.job(first).iteration and first, 100))
+    eventually(lambda: client.job(first).state == "suspended", 100)
+    path.with_suffix(".go").touch()
+    client.resume(first)
+    assert client.wait(first, 100).state == "failed"
+    second = client.submit(target, params, workers=1, from_job=first, after=[blocker]).id
+    for job in second, blocker:
+        client.cancel(job)
+    client.delete(first)
+    client.save_files(second, tmp_path / "out")
+    assert (tmp_path / f"out/_removed{path}").read_text() == "the only copy"

@@ -431,3 +431,17 @@ def test_what_a_listing_above_the_directory_lacks_is_named(start, client, job, c
     err = (process := run_unseen(start, client, job, case, go, script)).communicate(timeout=PATIENCE_S)[1]
     assert process.returncode == (os.EX_IOERR if missed else 0), err
     assert not missed or f"in vain for ../{missed}".encode() in err
+
+
+def test_a_name_that_the_job_has_removed_never_means_a_file_that_has_come_back(start, client, job, case, go):
+    make = "mkdir -p out; for name in restart scratch out/a ../above; do echo old > $name; done"
+    script = f"""{make}; ln -s restart latest; echo ready; {WAIT}; rm restart scratch ../above; mv out old; mkdir out
+        for name in latest $CASE/scratch $CASE/out/a ../above ../ab*; do [ ! -e $name ] || echo seen $name; done
+        echo new >> $CASE/scratch; cat $CASE/scratch; ls .."""
+    process = start(script)
+    until_printed(client, job, "ready")
+    subprocess.run(["sh", "-ec", make], cwd=case, check=True)  # as Ctrl-C would, before a `resume`
+    go.touch()
+    out, err = process.communicate(timeout=PATIENCE_S)
+    assert (out.split(), (case / "scratch").read_text()) == ([b"ready", b"new", b"case"], "old\n")
+    assert b"in vain" not in err

@@ -14,16 +14,23 @@ import xxhash
 
 from ebbtide.snapshot.file_events import Create
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
+from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.stand_in import MISSED, StandIn
 from ebbtide.snapshot.tree import Tree
 
 _LOOKUPS = ("stat", "lstat", "newfstatat", "statx", "access", "faccessat", "faccessat2", "open", "openat", "chdir")
+_REMOVALS = "unlink", "rmdir", "rename"  # how the names of those calls begin
+_NO_PATH = "/dev/null/none"  # the text of a note that the return is to pass over
 _LONGEST_NOTE = 1000  # XFS allows a link no more
 _BY_AN_IMPORT = os.O_APPEND  # the `IMPORT_FLAG` of `rank/intentions.py`
 
 
 def note(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> None:
     stand_in, flags = tree.setup.stand_in, open_flags(name, arguments) or 0
+    if stand_in and stand_in.above and name.startswith(_REMOVALS) and is_within(paths[0].host, stand_in.real_copy):
+        own = paths[0].host.removeprefix(stand_in.real_copy)
+        if os.path.lexists(own) and os.path.lexists(paths[0].host) and not os.path.lexists(stand_in.shipped + own):
+            _make_link(tree, stand_in.grave(own), _NO_PATH)
     if not (stand_in and paths and name in _LOOKUPS) or flags & os.O_CREAT:
         return
     if path := stand_in.missed(host := paths[0].host):
@@ -56,6 +63,10 @@ def note_listing(tree: Tree, stand_in: StandIn, folder: str, names: Iterable[str
 
 def _write(tree: Tree, stand_in: StandIn, text: str) -> None:
     link = f"{stand_in.real_copy}/{MISSED}{tree.setup.number}-{xxhash.xxh3_64_hexdigest(os.fsencode(text))}"
+    _make_link(tree, link, text)
+
+
+def _make_link(tree: Tree, link: str, text: str) -> None:
     with suppress(OSError):
         if not os.path.lexists(link):
             tree.act(Create(link), partial(os.symlink, text, link))

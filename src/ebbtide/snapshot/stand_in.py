@@ -8,6 +8,8 @@ import os
 from collections.abc import Sequence
 from pathlib import Path
 
+import xxhash
+
 ABOVE_MEMBER = ".ebbtide-above"  # of a bundle: the user's folders that were not shipped, but hold something that was
 MISSED = ".ebbtide-missed-"  # begins the name of each note of `missed_files.py`
 # A machine's programs need the machine's own libraries, even if a shipped link has brought one of the same name.
@@ -30,11 +32,16 @@ class StandIn:
         self.imported_from: set[tuple[int, str]] = set()  # see `missed_files.is_an_import`
 
     def is_the_jobs(self, path: str) -> bool:
-        """Whether this path of the user's was shipped, or has been made in the copy."""
-        below = path[len(self.origin) :]
-        return f"{path}/".startswith(f"{self.origin}/") and any(
-            os.path.lexists(folder + below) for folder in (self.shipped, self.copy)
-        )
+        """Whether this path of the user's was shipped, or has been made in the copy, even if it has left that since."""
+        if not f"{path}/".startswith(f"{self.origin}/"):
+            return False
+        if any(os.path.lexists(folder + path[len(self.origin) :]) for folder in (self.shipped, self.copy)):
+            return True
+        return os.path.lexists(path) and any(os.path.lexists(self.grave(str(one))) for one in Path(path, "_").parents)
+
+    def grave(self, path: str) -> str:
+        """The note that the job has removed a name of its own. The machine may have it, from an earlier return."""
+        return f"{self.real_copy}/{MISSED}removed-{xxhash.xxh3_64_hexdigest(os.fsencode(path))}"
 
     def missed(self, host: str) -> str | None:
         """The user's path for a name above the shipped files that is not in the copy, and that the user may have."""
@@ -59,9 +66,9 @@ class StandIn:
         return path not in self.above and self.is_the_jobs(path)
 
     def is_removed(self, host: str) -> bool:
-        """Whether this was shipped and has left the copy, though the machine may still have the original."""
+        """Whether this has left the copy, though the machine may still have a file of that name."""
         path = host.removeprefix(self.real_copy)
-        return os.path.lexists(self.shipped + path) and not os.path.lexists(self.copy + path)
+        return self.is_the_jobs(path) and not os.path.lexists(self.copy + path)
 
     def listed_too(self, folder: str) -> str | None:
         """A folder above the shipped files has the names of both its copy and the machine's own. Returns the other.

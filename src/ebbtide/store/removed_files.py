@@ -16,10 +16,10 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.store.blobs import Blobs, BlobsError, Buffer
-from ebbtide.store.chunks import ChunkWriter
+from ebbtide.store.chunks import ChunkReader, ChunkWriter
 from ebbtide.store.files import StoredFile
 from ebbtide.store.redundancy import DamagedError, original, read_document, undoing_writes, write_document
-from ebbtide.store.trees import Entry, SavedTree
+from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree
 
 FETCHED_AS = "_removed"
 _SPARE = b".ebbtide-removed-"
@@ -103,7 +103,9 @@ def removed_since(blobs: Blobs, job: str, since: Point) -> list[tuple[Point, Rem
 
 def removed_to_fetch(blobs: Blobs, job: str, trees: Sequence[SavedTree]) -> list[StoredFile]:
     """Those that were removed after the checkpoint that has these trees. Each version of a name comes once."""
-    removed = (file.entry for _, file in removed_since(blobs, job, point_of(trees)))
+    listed = (entry for tree in trees if tree.rank == ELSEWHERE for entry in tree.entries(ChunkReader(blobs)))
+    removed = [entry for entry in listed if entry.access]  # by the job from which this one was started
+    removed += [file.entry for _, file in removed_since(blobs, job, point_of(trees))]
     entries = [entry for entry in removed if entry.size and entry.spans]
     files: dict[str, StoredFile] = {}
     for entry in {(entry.path, entry.size, entry.modified_ns): entry for entry in entries}.values():
