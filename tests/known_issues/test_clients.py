@@ -2,12 +2,12 @@
 
 import pytest
 
+from ebbtide.client import RefusedError
 from ebbtide.client.splicer import Splicer
-from ebbtide.control.core.requests.refusals import DifferentJobError
-from ebbtide.job.spec import JobSpec, Limits, Program
 from tests.control.test_logs import LINES, STDOUT, LogChunk, Printout
 from tests.control.world import World
 from tests.known_issues.shown import Shown, expect
+from tests.upgrade.test_repeated_programs import send_as_before
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="the controller keeps only the newest output")
@@ -22,14 +22,12 @@ def test_all_unsaved_output_can_be_read():
     expect(read == LINES * 6, read[0])
 
 
-@pytest.mark.xfail(strict=True, raises=DifferentJobError, reason="the spec and the bundle's layout have changed")
-def test_a_program_that_was_submitted_before_bundles_had_real_paths_can_be_repeated():
-    def submit(start):
-        spec = JobSpec("job", "", {}, 4, Limits(4, 1, 4), "fixed", program=Program(["true"], start=start))
-        return world.commands.submissions.submit(world.now, "monday", spec, "sum").id
-
-    world = World()
-    assert submit("") == submit("home/case")
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="links were rewritten or followed then")
+def test_a_program_with_a_link_that_was_submitted_before_bundles_had_real_paths_can_be_repeated(client, tmp_path):
+    (tmp_path / "deck").touch()
+    (tmp_path / "latest").symlink_to("deck")
+    job, repeat = send_as_before(client, tmp_path, [tmp_path / "deck"], {tmp_path / "latest": "deck"})
+    assert repeat() == job
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="an ended job's unsaved lines are all that may explain its end")

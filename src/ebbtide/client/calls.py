@@ -265,7 +265,7 @@ class Client(DataCalls):
 
     def send(self, submission: api.Submission, submission_id: str | None = None) -> api.JobStatus:
         """Submits code that is already bundled, after uploading any large files that go with it."""
-        from ebbtide.client.upload import as_packed_by_0_2, uploaded
+        from ebbtide.client.upload import as_packed_by_0_2, as_packed_without_real_paths, uploaded
 
         has_new_layout = submission.spec.program or submission.spec.import_folders
         if has_new_layout and self._get("/health", api.Health).link_version < OLDEST_CLUSTER:
@@ -282,9 +282,14 @@ class Client(DataCalls):
             made = f"The job may have been made, as {self.job_id(key)}; `--submission-id {key}` makes no second one"
             raise UnreachableError(f"{error}. {made}") from None
         except RefusedError as error:
-            if error.code != api.DIFFERENT_JOB or not (older := as_packed_by_0_2(submission)):
+            if error.code != api.DIFFERENT_JOB:
                 raise
-            job = self._post("/v1/jobs", api.JobStatus, older, key, noted=older.spec)
+            with tempfile.TemporaryDirectory() as scratch:
+                older = as_packed_without_real_paths(submission, Path(scratch)) or as_packed_by_0_2(submission)
+                if not older:
+                    raise
+                with uploaded(self._transport, older, key) as rest:
+                    job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec)
         for remark in remarks:
             log.warning("%s", remark)
         return job

@@ -134,6 +134,23 @@ def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
     return older if code.tell() <= api.MAX_CODE_BYTES else None
 
 
+def as_packed_without_real_paths(submission: api.Submission, scratch: Path) -> api.Submission | None:
+    """A program as it was sent before bundles had real paths. None if it has links, which were then rewritten."""
+    if not ((program := submission.spec.program) and program.start):
+        return None
+    if not (files := submission.large.files if isinstance(submission, LargeSubmission) else None):
+        shipping.unpack(submission.code, scratch)
+        added = {name: scratch / name for name in [program.stdin] if name}
+        files = Plan(scratch, scratch, "", sorted(scratch.rglob("*")), 0, added=added, keeps_times=True)
+    own = [path for path in files.files if files.root / program.start in path.parents]
+    if files.links or files.withheld or any(path.is_symlink() for path in own):
+        return None
+    spec = structs.replace(submission.spec, program=structs.replace(program, start=""))
+    fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
+    older = structs.replace(api.Submission(**fields), spec=spec, code=b"")
+    return with_files(older, replace(files, root=files.root / program.start, files=own, above=[]), ())
+
+
 def _size(source: InputFile) -> int:
     with open_array(Path(source.path), source.dataset) as array:
         return int(array.nbytes)
