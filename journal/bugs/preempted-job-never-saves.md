@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** An upload that would outlast the notice is given up.
 
-**No fix was tried.** The part could be handed to a worker that stays. By reading, that helps only if the upload can go on where it stopped, since that worker may be the next to go. Fast copies cover the job meanwhile.
+**Tried.** Giving the upload up at once, or at half of the notice, so that the next begins sooner: the job still saved nothing in 750 s. Holding on until 95% of the notice saved nothing either, and cost three rollbacks.
+
+**Not built.** The part could be handed to a worker that stays. By reading, that helps only if the upload can go on where it stopped, since that worker may be the next to go. Fast copies cover the job meanwhile.
 
 **Test.** `tests/known_issues/test_remainders.py`.

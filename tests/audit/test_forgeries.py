@@ -517,3 +517,10 @@ def test_a_forgery_is_caught(name, forgery):
     verdict = audit(forgery.write())
     assert not verdict.ok
     assert check in [each.name for each in verdict.checks if each.broken], verdict.complaints
+
+
+def test_a_failed_ending_need_not_have_the_bits_of_the_resumed_programs_ending(forgery):
+    FORGERIES["a_rollback_recomputes_other_bits"][1](forgery)
+    saved = forgery.first("controller", "saved")
+    forgery.put_after(saved, saved | {"e": "exited", "key": "unrecorded"})
+    assert not next(check for check in audit(forgery.write()).checks if check.name == "same-bits").broken

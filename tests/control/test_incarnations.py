@@ -10,8 +10,10 @@ from ebbtide.control.core.outbox import Discard
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.control import LogChunk
+from ebbtide.store.mapped_files import store_for_all_jobs
 from tests.control.served import SUBMISSION, serving
 from tests.control.world import World
+from tests.store.test_images import library
 
 SPEC = JobSpec("job", "job.py:Job", {}, 64, Limits(4, 1, 16), "fixed")
 
@@ -110,3 +112,11 @@ def test_what_a_cut_off_job_stores_after_its_deletion_is_deleted_too(world, afte
     world.take_over()
     world.run(wait_s)
     assert not list(world.blobs.keys(folder)) and bytes(world.blobs.get(successors)) == b"kept"
+
+
+def test_libraries_that_a_cut_off_job_stores_after_its_deletion_are_deleted_too(world, tmp_path):
+    job = running(world, "nightly")
+    full_id = world.core.jobs[job].full_id
+    remove(world, job)
+    store_for_all_jobs(world.blobs, full_id, [library(tmp_path / "libmpi.so", b"code")])
+    world.until(lambda: not world.blobs.keys("mapped/"), 300)

@@ -23,9 +23,10 @@ def judge_job(
     for attempt in attempts.values():
         for offer in (offer for offer in attempt.lines_of["offer"] if offer["digest"]):
             iteration, digest = offer["iteration"], offer["digest"]
-            if iteration in digests and (digests[iteration] != digest or not offer.get("stateless")):
-                expect(digests[iteration] == digest, "%s computed other bits for iteration %d", attempt, iteration)
-            digests[iteration] = digest
+            if record.saved.get(offer["key"], {}).get("e") != "exited":  # a resume may end otherwise in that round
+                if iteration in digests and (digests[iteration] != digest or not offer.get("stateless")):
+                    expect(digests[iteration] == digest, "%s computed other bits for iteration %d", attempt, iteration)
+                digests[iteration] = digest
             if offer["final"] and offer["key"] in record.saved:
                 final, has_state = (digest, iteration), not offer.get("stateless")
     if record.state == "completed" and has_state:
