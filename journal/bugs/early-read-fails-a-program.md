@@ -1,11 +1,14 @@
-# With no shared folder, a program fails if one rank rewrites a file that others have read long before
+# With no shared folder, a program failed if one rank rewrote a file that others had read long before
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). All ranks read a shipped restart file, and rank 0 wrote it anew at the end. The job failed by name, and again at a resume.
 
-**Cause.** A program has no iterations, and reads of an open file are not traced. So nothing shows when a rank has read it last.
+**Cause.** A program has no iterations, and reads of an open file are not traced. So nothing showed when a rank had read it last.
 
-**Left.** No fix has been built. The logical times of [writes](private-mode-does-not-order-by-messages.md) could order the two, if the tracer also stopped at each `close`.
+**Fix.** A program's ranks [announce](private-mode-does-not-order-by-messages.md) a change to a file too, and the tracer stops at `close`.
+A rank that has opened and closed a file before any announcement needs nothing. One that still has it open or mapped needs it, as before. So does one that has looked at it over eight times, since it may be waiting for the change.
 
-**Test.** `tests/known_issues/test_files.py`.
+**Cost.** COST
+
+**Test.** `test_a_program_may_rewrite_a_file_once_its_other_ranks_have_closed_it` in `tests/directory/test_on_a_cluster.py`, and `tests/directory/test_private_mode.py`.

@@ -19,6 +19,10 @@ Afterwards, seeds 3000-3089, 4000-4089 and 5000-5089 made 2,551 moves and as man
 
 These two causes can give the loss that was seen once, but that run depended on timing, so it is not proved that they did.
 
-**Test.** The last two tests in `tests/directory/test_elsewhere.py`.
+*Hard links.* At first no change to a file with several names was undone, so a right job stopped by name. Its bytes are now put back in place, on the usual proof.
+A name that has gone is linked again to another of that very file, which the rollback seeks below the four folders above it (`directory/twins.py`). If one name cannot be undone, the job's other names for the file are stale too.
+To keep a link in the journal was rejected: the job would count it, and `gzip` declines a file with other links.
 
-**Still open.** A rollback cannot undo a change to a file elsewhere that has hard links, so a right job stops by name. `tests/known_issues/test_remainders.py` shows it.
+**Test.** `tests/directory/test_elsewhere.py`.
+
+**Still open.** The job still stops by name if the search finds no other name within 2 s of processor time, or if the job has changed or removed the file under several names since its save. `tests/known_issues/test_remainders.py` shows it.

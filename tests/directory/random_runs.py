@@ -158,7 +158,7 @@ def run(top, seed, mode):
 
 
 class _NoHardLinks(Calls):
-    """Elsewhere a file with two names is never undone, so most runs would stop early."""
+    """Elsewhere a file with two names cannot always be undone, so many runs would stop early."""
 
     link = Calls.rename
 

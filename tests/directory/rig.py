@@ -14,7 +14,7 @@ from ebbtide.directory.first_makers import first_makers_in, settle
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.directory.sharing import find_clash
-from ebbtide.snapshot.file_events import END, Create, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.file_events import END, Close, Create, List, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft
@@ -116,12 +116,14 @@ class Calls:
         self._call(SetAttributes(path := self._whole(name)), lambda: os.chmod(path, mode))
 
     def _look(self, event):
-        if self.files and self.files.watches_reads:
-            self.files.before(event)
+        if self.files and self.files.watches_reads and (after := self.files.before(event)) and isinstance(event, Close):
+            after(0)
         return Path(event.path)
 
     def read(self, name):
-        return self._look(Read(self._whole(name), True)).read_bytes()
+        data = self._look(Read(path := self._whole(name), True)).read_bytes()
+        self._look(Close(path))
+        return data
 
     def exists(self, name):
         return self._look(Read(self._whole(name), False)).exists()

@@ -197,7 +197,36 @@ def test_a_store_into_a_map_is_known_though_the_journal_is_lost(tmp_path, home):
     assert job.workers[0].stale_files() == [str(home / "table")]
 
 
-def test_a_rollback_does_not_turn_a_hard_link_into_a_copy_unsaid(tmp_path, home):
+@pytest.mark.parametrize("change", ["removed", "replaced", "renamed", "overwritten"])
+def test_a_rollback_undoes_a_change_to_a_hard_link(tmp_path, home, change):
+    (tmp_path / "backup/monday").mkdir(parents=True)
+    os.link(log := home / "log", twin := tmp_path / "backup/monday/log")
+    before, calls = contents(home), (job := Job(tmp_path)).ranks[0]
+    match change:
+        case "removed":
+            calls.remove(log)
+        case "replaced":
+            calls.write(home / "draft", b"new"), calls.rename(home / "draft", log)
+        case "renamed":
+            calls.rename(log, home / "old")
+        case "overwritten":
+            calls.write(log, b"new")
+    job.restart()
+    assert (contents(home), job.workers[0].stale_files()) == (before, []) and log.samefile(twin)
+
+
+@pytest.mark.parametrize("names", [("alias", "log"), ("log", "alias")])
+def test_a_file_that_is_changed_under_two_names_is_undone_or_else_both_are_named(tmp_path, home, names):
+    os.link(home / "log", home / "alias")
+    before, job = contents(home), Job(tmp_path)
+    for name in names:
+        job.ranks[0].append(home / name, b"more")
+    job.restart()
+    assert contents(home) == before or job.workers[0].stale_files() == [str(home / "alias"), str(home / "log")]
+
+
+def test_a_rollback_does_not_turn_a_hard_link_into_a_copy_unsaid(tmp_path, home, monkeypatch):
+    monkeypatch.setattr("ebbtide.directory.twins._MOST_CPU_S", 0)
     os.link(home / "log", home / "alias")
     job = Job(tmp_path)
     job.ranks[0].remove(home / "alias")

@@ -228,3 +228,32 @@ def test_a_job_goes_on_though_the_shared_folder_has_attempts_from_after_its_back
         kill_a_worker(client, job)
         pace.unlink()
         assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
+
+
+REWRITES = """
+import mmap, os, sys
+from mpi4py import MPI
+os.stat("restart")
+with open("restart", "r+b" if sys.argv[1] == "updatable" else "rb") as file:
+    kept = {"a copy": lambda: os.dup(file.fileno()), "a map": lambda: mmap.mmap(file.fileno(), 0, prot=1)}
+    kept, old = MPI.COMM_WORLD.rank and kept.get(sys.argv[1], int)(), file.read()
+MPI.COMM_WORLD.barrier()
+if not MPI.COMM_WORLD.rank:
+    with open("restart", "wb") as file: file.write(old + b"2")
+MPI.COMM_WORLD.barrier()
+"""
+
+
+@pytest.mark.parametrize("stores", [{"shared": ""}])
+def test_a_program_may_rewrite_a_file_once_its_other_ranks_have_closed_it(cluster, tmp_path):
+    (case := tmp_path / "case").mkdir()
+    (case / "restart").write_text("1")
+    ways = "closed", "updatable", "a copy", "a map"
+    with cluster.client() as client:
+        ids = [client.run([sys.executable, "-Pc", REWRITES, way], 2, directory=case).id for way in ways]
+        for job in ids[:2]:
+            assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
+            client.save_files(job, tmp_path / job)
+            assert {path.name: path.read_text() for path in (tmp_path / job).iterdir()} == {"restart": "12"}
+        for job in ids[2:]:
+            assert "rank 1 needs 'restart', which rank 0 wrote" in client.wait(job, PATIENCE_S).error

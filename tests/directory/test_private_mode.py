@@ -160,7 +160,7 @@ def test_a_programs_look_is_a_need_only_once_another_rank_has_made_the_name(tmp_
 
 def test_a_restore_does_not_order_a_programs_uses(tmp_path):
     job = Job(tmp_path, "private", shipped={"field": b"0"}, has_steps=False)
-    job.ranks[1].read("field")
+    job.ranks[1].files.before(Read(f"{job.ranks[1].cwd}/field", opened=True))  # and it keeps the file open
     job.save()
     job.restart()
     job.ranks[0].overwrite("field", b"1")
@@ -468,3 +468,13 @@ def test_a_rank_reserves_every_level_of_a_deep_makedirs(job, monkeypatch):
     for level in levels:
         job.ranks[0].mkdir(level)
     assert job.ranks[1].exists(levels[-1]) and job.clash() is None
+
+
+def test_a_program_may_rewrite_a_file_that_its_other_ranks_have_read_long_before(tmp_path):
+    job = Job(tmp_path, "private", shipped={"restart": b"1"}, has_steps=False)
+    job.ranks[1].read("restart")
+    job.save()
+    job.ranks[0].write("restart", b"2")
+    assert job.clash() is None
+    job.ranks[1].read("restart")
+    assert job.clash() == "rank 1 needs 'restart', which rank 0 wrote"

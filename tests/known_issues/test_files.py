@@ -2,6 +2,7 @@
 
 import os
 import sys
+import tempfile
 from contextlib import suppress
 
 import pytest
@@ -14,6 +15,8 @@ from ebbtide.snapshot.file_events import Remove
 from ebbtide.store.blobs import StoreFullError
 from tests.directory.rig import Job
 from tests.directory.second_writer import FOREIGN, write
+from tests.directory.test_closed_files import kept_in_the_directory
+from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_names_and_ids import LUSTRE, PRELUDE, UNTIL_THE_GATE_OPENS
 
@@ -73,15 +76,6 @@ def test_a_job_from_a_backup_knows_what_it_has_changed_since(tmp_path):
     assert not log.exists() or job.workers[0].stale_files()
 
 
-@known("nothing shows when a program's rank has read a file last")
-def test_a_program_may_rewrite_a_file_that_its_other_ranks_have_read_long_before(tmp_path):
-    job = Job(tmp_path, "private", shipped={"restart": b"1"}, has_steps=False)
-    job.ranks[1].read("restart")
-    job.save()
-    job.ranks[0].write("restart", b"2")
-    assert job.clash() is None
-
-
 @known("the proof of which lines are the job's is lost with its machine")
 def test_an_outside_log_is_cut_back_though_its_writers_machine_is_lost(tmp_path):
     job = Job(tmp_path, "private", has_shared=False)
@@ -136,3 +130,15 @@ def test_a_large_file_is_named_that_a_stranger_has_changed_far_from_the_jobs_wri
     write((job := Job(tmp_path)).ranks[0], table, b"own", 0, meanwhile=intrude)
     job.restart()
     assert job.workers[0].stale_files()
+
+
+async def keeps_a_closed_file(folder):
+    with suppress(CannotKeepFiles):
+        return await kept_in_the_directory(folder, "shared")
+
+
+@known("its owner could read it only by changing its mode")
+def test_a_file_of_mode_200_is_saved_on_a_host_with_no_user_namespaces():
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        os.chmod(folder, 0o777)
+        assert HOSTS["user_in_docker"].run(keeps_a_closed_file, folder)

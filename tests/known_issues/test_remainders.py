@@ -27,15 +27,6 @@ def test_a_crash_of_the_leader_on_a_nearly_full_disk_loses_no_line_of_a_log():
     expect(not lost, f"{len(lost)} lines are lost")
 
 
-@known("a copy cannot stand for a file with several names")
-def test_a_rollback_brings_back_a_removed_hard_link_outside_the_directory(tmp_path):
-    (mesh := tmp_path / "mesh").write_bytes(b"cells")
-    (link := tmp_path / "link").hardlink_to(mesh)
-    (job := Job(tmp_path)).ranks[0].remove(link)
-    job.restart()
-    expect(link.exists() and link.samefile(mesh), f"it is stale: {job.owners[0].stale_files()}")
-
-
 @known("an upload that outlasts the notice is given up")
 def test_a_job_saves_though_it_is_preempted_more_often_than_it_can_store_a_checkpoint(tell):  # noqa: F811
     story = tell(workers=2, upload_s=200.0, cpu_s=0.005, iterations=10_000, is_large=False)
@@ -52,3 +43,14 @@ def test_run_accepts_a_script_that_has_only_read_from_the_jobs_compiled_module(p
     done = project(MAIN + "get_rate(); show(Solve())")
     expect("unchanged=['kernel']" not in done.stderr, done.stderr[-300:])
     assert done.stdout == "1\n"
+
+
+@known("a copy cannot stand for a file with several names")
+def test_a_rollback_brings_back_both_names_of_a_removed_file_outside_the_directory(tmp_path):
+    (mesh := tmp_path / "mesh").write_bytes(b"cells")
+    (link := tmp_path / "link").hardlink_to(mesh)
+    job = Job(tmp_path)
+    for name in link, mesh:
+        job.ranks[0].remove(name)
+    job.restart()
+    expect(link.exists() and link.samefile(mesh), f"it is stale: {job.owners[0].stale_files()}")

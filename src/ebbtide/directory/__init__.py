@@ -24,6 +24,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     records.py         the undo journal of those files
     undoing.py         applies that journal at a rollback
     putting_back.py    makes such a file anew, with its owner and access list
+    twins.py           or finds another hard link to it
     notices.py         what the store knows of those files, and the lease under which they are changed
     shared_folder.py   the cluster's shared file system
     room.py            notices a full disk

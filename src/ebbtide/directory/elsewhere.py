@@ -204,6 +204,11 @@ class Elsewhere:
             return state.path not in known and state.path not in self.stale and self._cede(state)
 
         self._expect(states, is_excused)
+        # Records are kept by name, so an undo of one name of a file proves nothing if that of another has failed.
+        linked = {one.path: one.inode for one in states if _has_several_names(one.path) or one.path in self.stale}
+        spoiled = {inode for path, inode in linked.items() if inode and path in self.stale}
+        for path in (path for path in linked.keys() - self.stale.keys() if state_of(path).inode in spoiled):
+            self._mark_stale(Entry(path), is_plain=False)
         changed = {state.path for state in (*saved, *noticed) if not state.is_only_held}
         self._listed_in |= dict.fromkeys(changed, END)
         return changed
@@ -400,8 +405,7 @@ class Elsewhere:
         if path not in self._notes:
             record.folder.mkdir(exist_ok=True)
             publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
-            if _has_several_names(path):  # records are kept by name, so an undo could part the names or mix states
-                record.mark("foreign")
+            if _has_several_names(path):
                 record.mark("linked")
             if 0 < state.size <= LARGEST_HASHED_INPUT_BYTES and state == record.was():
                 record.keep_checksums(state.size)

@@ -4,7 +4,7 @@ Programs use that to choose one rank for a task, and the call does not show whet
 coordinator. It also asks before a rank looks for a name that it lacks, or writes into such a folder. Safety does not
 rest on the answers, since they are checked with the rest of the ranks' notes.
 
-A program's ranks also *announce* every name before they make it, so that a look which comes earlier is known to need
+A program's ranks also *announce* every name before they make or change it, so that an earlier look is known to need
 nothing. Names are announced by a short hash, which bounds the table: a collision only makes a look count as a need.
 The coordinator numbers the announcements, so that a listing needs only the names that were announced before it.
 """

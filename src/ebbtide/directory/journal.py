@@ -37,6 +37,7 @@ import xxhash
 from msgspec import structs
 
 from ebbtide.base.cleaners import removed_by_a_cleaner
+from ebbtide.base.closed_files import as_owner, read_range
 from ebbtide.directory.errors import Fenced
 from ebbtide.snapshot.file_events import END
 from ebbtide.snapshot.view import is_direct
@@ -87,9 +88,7 @@ def pieces_between(start: int, end: int) -> range:
 
 
 def read_piece(path: str | Path, number: int) -> bytes:
-    with open(path, "rb") as file:
-        file.seek(number * PIECE_BYTES)
-        return file.read(PIECE_BYTES)
+    return read_range(path, number * PIECE_BYTES, PIECE_BYTES)
 
 
 def flush_file(path: str) -> None:
@@ -98,8 +97,11 @@ def flush_file(path: str) -> None:
         return
     with suppress(FileNotFoundError, NotADirectoryError):
         if stat.S_ISREG((status := os.lstat(path)).st_mode) and _may_have_other_hosts(status):
-            with open(path, "rb") as file:
-                os.fsync(file.fileno())
+            try:
+                with open(path, "rb") as file:
+                    os.fsync(file.fileno())
+            except PermissionError as error:
+                as_owner(path, error, "sync", "/dev/stdin")
 
 
 def _may_have_other_hosts(status: os.stat_result) -> bool:
@@ -275,8 +277,7 @@ class Journal:
     def _copy(self, path: str, handle: str, inode: int, start: int, end: int) -> None:
         if inode not in self._old_sizes:
             if not os.path.exists(record := f"{self._records}/file.{inode}"):
-                with open(handle, "rb") as file:  # on NFS, only an open gives a fresh size
-                    self._publish(record, msgspec.msgpack.encode(_described(self.relative(path), file.fileno())))
+                self._publish(record, msgspec.msgpack.encode(_freshly_described(self.relative(path), handle)))
             with fenced_if_missing():
                 self._old_sizes[inode] = decode_entry(Path(record).read_bytes()).size
         for number in pieces_between(start, min(end, self._old_sizes[inode])):
@@ -384,8 +385,7 @@ class Past:
             return Version(Entry(path))
         entry = _described(path, descriptor)
         if stat.S_ISREG(entry.mode):
-            with open(f"/proc/self/fd/{descriptor}", "rb") as file:
-                entry = _described(path, file.fileno())  # on NFS, only an open gives a fresh size
+            entry = _freshly_described(path, f"/proc/self/fd/{descriptor}")
             if found := self._first(f"file.{entry.inode}"):
                 entry = structs.replace(decode_entry(found[1]), path=path)
         return Version(entry, partial(self._read, descriptor, entry))
@@ -450,6 +450,12 @@ def _located(path: str) -> Iterator[int | None]:
         raise PermissionError(error.errno, error.strerror, path) from None
     finally:
         os.close(descriptor)
+
+
+def _freshly_described(path: bytes, handle: str) -> Entry:
+    read_range(handle, 0, 0)  # on NFS, only an open gives a fresh size
+    status = os.stat(handle)
+    return Entry(path, status.st_mode, status.st_size, status.st_mtime_ns, inode=status.st_ino)
 
 
 def _described(path: bytes, descriptor: int) -> Entry:

@@ -52,7 +52,7 @@ class Noter:
         self._made_for_want: set[str] = set()
         self._locks: set[bytes] = set()  # the exclusive ones that it has taken in this iteration
         self._first_looks = Counter[str]()
-        self.is_first_to_look = False  # no rank has made the name that the next event looks for
+        self.is_first_to_look = False  # no rank has made or changed the name that the next event looks for
         self.announced = FOR_EVER  # how many names had been announced before the next event, if that is a listing
         self.misled: set[str] = set()  # its last look found nothing there, whatever other ranks had made
         self.stamp: Callable[[], int] = lambda: 1  # see `Port.stamp`
@@ -133,7 +133,7 @@ class Noter:
         self.uses.set_up[self._relative(path)] = contents
 
     def may_look_first(self, path: str) -> bool:
-        """Whether to ask if any rank has made this missing name. A rank that looks again and again is waiting."""
+        """Whether to ask if any rank has made or changed this name. A rank that looks again and again is waiting."""
         if os.path.basename(path).startswith(MARKS) or not os.path.isdir(os.path.dirname(path)):
             return False
         self._first_looks[path] += 1
@@ -168,6 +168,10 @@ class Noter:
             self.note_set_up()
             self._recent.clear()
         match event:
+            case Read(path) | Open(path) if self.is_first_to_look:
+                self.is_first_to_look = False
+                self._enter_parents(path)
+                self.note("looked first", path)
             case Open(path, flags, restored):
                 self._open(path, flags, restored)
             case Read(path) if os.path.basename(path).startswith(PATTERN_MARK):
@@ -181,10 +185,6 @@ class Noter:
                     os.path.dirname(path), name.removeprefix(MODULE_MARK).removeprefix(NAMESPACE_MARK)
                 )
                 self.note("sought" if name.startswith(MODULE_MARK) else "sought anywhere", module)
-            case Read(path) if self.is_first_to_look:
-                self.is_first_to_look = False
-                self._enter_parents(path)
-                self.note("looked first", path)
             case Read(path, passed=True):
                 self._enter_parents(path)
                 self._recent_of(path).needs_other = True

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 from msgspec import structs
@@ -32,6 +32,7 @@ from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import (
     END,
     AtHome,
+    Close,
     Create,
     FileEvent,
     List,
@@ -138,6 +139,9 @@ class RankFiles:
         if isinstance(event, AtHome):
             return self._before_at_home(event)
         path = event.new if isinstance(event, Rename) else event.path
+        if isinstance(event, Close):
+            is_read = self.noter and self.journal.relative(path) in self.noter.uses.of("reading")
+            return partial(self._after_close, path) if is_read and is_within(path, self.job_folder) else None
         if not is_within(path, self.job_folder):
             return self._before_elsewhere(path, event)
         if self.noter and self.is_private:
@@ -147,12 +151,16 @@ class RankFiles:
             if self.journal.keeps_contents and isinstance(event, Write | Remove | Rename):
                 self._wait_for_room(path, event.start if isinstance(event, Write) else 0)
         with self.lock, naming_trouble(path):
+            afters: list[After] = []
             if self.noter:
+                if self.noter.is_first_to_look and (isinstance(event, Open) or event == Read(path, opened=True)):
+                    afters.append(partial(self._note_reading, path))  # since another thread may close it meanwhile
+                    self._note_reading(path)
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
                 self.noter.before(event)
             check = self.noter and self.noter.watch_scratch(path, event, self.journal.turn_of)
-            afters: list[After] = [lambda _: check()] if check else []
+            afters += [lambda _: check()] if check else []
             if isinstance(event, Create | Remove | Rename):
                 names = [event.old, path] if isinstance(event, Rename) else [path]
                 end = self.journal.watch_for_races(names, bool(names[1:]) and any(map(os.path.isdir, names)))
@@ -235,18 +243,39 @@ class RankFiles:
         match event:
             case List():
                 noter.announced = self.first_makers.count_announced()
-            case Create(path):
+            case Create(path) | SetAttributes(path) if isinstance(event, Create) or os.path.isfile(path):
+                changed = [path]
+            case Write(path, _, start, end, unlinked=False) if start < end:
                 changed = [path]
             case Remove(path) if os.path.lexists(path):
                 changed = [path]
             case Rename(old, new):
                 changed = _renamed_names(old, new)
-            case Read(path, watched=False) if not os.path.lexists(path) and noter.may_look_first(path):
+            case Read(path) | Open(path) if self._only_looks(event) and noter.may_look_first(path):
                 noter.is_first_to_look = self.first_makers.is_unannounced(self.journal.relative(path))
         numbers = {name: self.first_makers.announce(name) for name in map(self.journal.relative, changed)}
         with self.lock:
             for name, number in numbers.items():
                 noter.uses.announced_at.setdefault(name, number)
+
+    def _only_looks(self, event: Read | Open) -> bool:
+        is_file = os.path.isfile(event.path) and not os.path.islink(event.path)
+        if isinstance(event, Read):
+            return not event.watched and (is_file or not os.path.lexists(event.path))
+        may_update = event.flags & (os.O_ACCMODE | os.O_TRUNC | os.O_EXCL) == os.O_RDWR  # as Fortran opens any file
+        return is_file and may_update and not (event.restored or self.shipped.is_borrowed(event.path))
+
+    def _note_reading(self, path: str, result: int = 0) -> None:
+        if self.noter and os.path.isfile(path):
+            self.noter.note("reading", path)
+
+    def _after_close(self, path: str, result: int) -> None:
+        """Blocks. Reads are not traced, but all have come before any change if the last close has."""
+        with suppress(FileNotFoundError):
+            is_held = is_open(path) and _may_hold(self.pids(), os.lstat(path).st_ino)
+            if self.noter and not is_held and self.first_makers.is_unannounced(name := self.journal.relative(path)):
+                with self.lock:
+                    self.noter.uses.of("reading").pop(name, None)
 
     def _is_first(self, name: bytes, noter: Noter) -> bool:
         first = self.first_makers.of(name, Maker(self.rank, noter.iteration))

@@ -11,8 +11,8 @@
     renamed         the file has gone to another name, or come from those whose records are listed here
     from.<t>.<i>    a name from which the inode <i> has come, at the time <t>
     mapped          a rank could store into it with no call
-    foreign         it must be left alone: something else has changed it, or it cannot be read, or has several names
-    linked          it has several names
+    foreign         it must be left alone: something else has changed it, or it cannot be read
+    linked          it has several names, so no copy can stand for it
     settled         it could not be undone, and a later attempt has changed the file since
 
 Beside them, `<digest of a path>.time` has the time of a link that has gone, or of a folder in which a name has changed.
@@ -268,7 +268,7 @@ class Record:
         note.see(state_of(self.path))
         self.write_note(_UNDO, note)
 
-    def undo(self) -> bool:
+    def undo(self, twin: bytes | None) -> bool:
         """False if there is nothing to undo here. The record then stays, since it may be of another machine's file."""
         was, state = self.was(), state_of(self.path)
         if was == state and not self._pieces() and not (was.mode and self._access()):
@@ -277,7 +277,7 @@ class Record:
             raise NotADirectoryError(self.path)
         self.before_undoing(Call(leaves=Entry(self.path)), Call(makes=stat.S_IFMT(was.mode), sets_attributes=True))
         if _identity(was) != _identity(state) and self._has_pieces(0, was):
-            self._replace(was, state)
+            self._replace(was, state, twin)
         elif stat.S_ISREG(was.mode):
             self._mend(was, state)
         if was.mode:
@@ -285,12 +285,14 @@ class Record:
         sync_with_folders([self.path])
         return True
 
-    def _replace(self, was: Entry, state: Entry) -> None:
+    def _replace(self, was: Entry, state: Entry, twin: bytes | None) -> None:
         os.makedirs(folder := os.path.dirname(self.path), exist_ok=True)
         with writable(folder):
             if state.mode:
                 os.rmdir(self.path) if stat.S_ISDIR(state.mode) else os.unlink(self.path)
-            if stat.S_ISREG(was.mode):
+            if self.has("linked"):
+                os.link(twin or b"", self.path)
+            elif stat.S_ISREG(was.mode):
                 make_file(self.path, was, self._access(), map(Path.read_bytes, self._pieces().values()))
             elif stat.S_ISDIR(was.mode):
                 os.mkdir(self.path, 0o700)

@@ -37,7 +37,8 @@ Use = Literal[
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
-    "looked first",  # found nothing of that name, at a time when no rank had made it
+    "looked first",  # looked at the name, at a time when no rank had made or changed it
+    "reading",  # opened the file at such a time, and has not closed it at one
     "entered",  # depended on there being a folder
     "listed",
     "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path
@@ -53,6 +54,7 @@ Use = Literal[
 # For each use, the changes by another rank that would have affected it.
 _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "read": ("wrote", "made", "removed"),
+    "reading": ("wrote", "made", "removed"),
     "entered": ("wrote", "removed"),
     "wrote": ("made", "removed"),
     "made": ("wrote", "removed"),

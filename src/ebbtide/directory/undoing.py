@@ -16,6 +16,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.directory.evidence import Call, is_below_a_link, state_of
 from ebbtide.directory.journal import decode_entry, names_below
 from ebbtide.directory.records import KeptTime, Record
+from ebbtide.directory.twins import Twins
 from ebbtide.store.trees import Entry
 
 
@@ -27,6 +28,7 @@ class Undoing:
         self.unsafe: set[bytes] = set()  # a paused worker's rank may yet change these
         self._spent = defaultdict[bytes, list[Record]](list)  # records that leave nothing to undo here
         self._left = defaultdict[bytes, list[Record]](list)  # and those that could not be undone
+        self._twins = Twins()
         self._deadline = time.monotonic() + patience_s
 
     def undo(self, interval: Path) -> None:
@@ -66,12 +68,19 @@ class Undoing:
                 record.mark("settled")
 
     def _may_undo(self, record: Record) -> bool:
-        return record.path not in self.unsafe and record.may_undo()
+        if record.path in self.unsafe or not record.may_undo():
+            return False
+        is_parted = record.has("linked") and not 0 < record.was().inode == state_of(record.path).inode
+        return not is_parted or bool(self._twin_of(record))
+
+    def _twin_of(self, record: Record) -> bytes | None:
+        is_gone = record.has("linked") and 0 < record.was().inode != state_of(record.path).inode
+        return self._twins.find(record.was()) if is_gone else None
 
     def _try(self, record: Record) -> bool:
         with suppress(OSError):
             if self._may_undo(record):
-                has_changed = record.undo()
+                has_changed = record.undo(self._twin_of(record))
                 record.undone.touch()
                 self._spent[record.path].append(record)
                 if has_changed:

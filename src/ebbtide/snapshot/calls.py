@@ -64,7 +64,7 @@ def filter_for(tree: Tree) -> bytes:
     if tree.rewrites_paths:
         stops.append(dict.fromkeys(PATH_CALLS, ALWAYS))
     if tree.watches_reads:
-        stops.append(file_calls.READS)
+        stops.append(file_calls.READS | ({"close": ALWAYS} if tree.setup.temporary else {}))
     if tree.restored:
         stops += [
             cpu_time.stops(tree),

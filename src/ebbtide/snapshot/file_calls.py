@@ -13,6 +13,7 @@ from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import (
     END,
     AtHome,
+    Close,
     Create,
     FileEvent,
     List,
@@ -40,7 +41,7 @@ _KEEP_SIZE = 1
 _ASKS_ALOUD = b"/liblengths.so"
 _SET_LOCK = fcntl.F_SETLK, fcntl.F_SETLKW, 37, 38  # the last two are F_OFD_SETLK and F_OFD_SETLKW
 _FIRST_IS_A_DESCRIPTOR = """write writev pwrite64 pwritev pwritev2 ftruncate fallocate sendfile ioctl fchmod fchown
-getdents getdents64 flock fcntl statx"""
+getdents getdents64 flock fcntl statx close"""
 # Which argument is the descriptor.
 _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, "copy_file_range": 2, "mmap": 4}
 _SOURCES = {"copy_file_range": 0, "sendfile": 1}  # which argument is read from; the next points to its offset
@@ -68,7 +69,7 @@ def events(
     elif not paths:
         if event := _on_descriptor(tree, task, name, arguments):
             if isinstance(event, Write) and tree.watches_reads and _may_use_the_length(tree, task, name, event):
-                yield Read(event.path, opened=False)
+                yield Read(event.path, opened=bool(tree.setup.temporary))  # a program may ask until it closes the file
             yield event
     elif any(tree.view.is_watched(path.host) for path in paths):
         yield from _on_paths(tree, task, name, arguments, paths[0].host, paths[-1].host)
@@ -211,6 +212,8 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
         return None
     path = present_name(tree, path, inode)
     unlinked = path.endswith(procfs.DELETED) and not os.path.lexists(path)
+    if name == "close":
+        return Close(path) if tree.watches_reads and stat.S_ISREG(status.st_mode) else None
     if name in ("fchmod", "fchown"):
         return None if unlinked else SetAttributes(path, keeps_mode=name == "fchown")
     if name in ("flock", "fcntl"):

@@ -83,6 +83,12 @@ class Read(Struct, frozen=True):
     passed: bool = False  # it is a symbolic link on the way to the name that the call is about
 
 
+class Close(Struct, frozen=True):
+    """A descriptor of a regular file is about to be closed. This is told where `Read` is, at least of a program."""
+
+    path: str
+
+
 class List(Struct, frozen=True):
     """A folder's entries are about to be read."""
 
@@ -106,7 +112,7 @@ class AtHome(Struct, frozen=True):
     is_done: bool = False  # the tracer has changed those itself
 
 
-FileEvent = AtHome | Open | Create | Remove | Rename | Write | SetAttributes | Read | List | Lock
+FileEvent = AtHome | Open | Create | Remove | Rename | Write | SetAttributes | Read | Close | List | Lock
 # "makes" fails if the name is taken. "updates" and "appends" make a missing file, and only the first can read it.
 NodeAct = Literal["writes anew", "makes", "updates", "appends", "looks", "lists", "removes"]
 

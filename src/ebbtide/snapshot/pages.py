@@ -2,6 +2,7 @@
 
 import bisect
 import errno
+import io
 import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -12,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.base.closed_files import read_range
 from ebbtide.snapshot import runs
 from ebbtide.snapshot.head import Span
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
@@ -112,7 +114,7 @@ class Plan:
 
     def add_file(self, path: str, status: os.stat_result) -> dict[int, Span]:
         """Its parts by their offsets, without its holes. The first is at 0, though it may be empty."""
-        is_sparse = status.st_size - 512 * status.st_blocks >= WORTH_SEARCHING_BYTES
+        is_sparse = status.st_size - 512 * status.st_blocks >= WORTH_SEARCHING_BYTES and os.access(path, os.R_OK)
         stretches = {0: 0} | dict(_data_of(path, status.st_size)) if is_sparse else {0: status.st_size}
         return {start: self._add(end - start, partial(_read_file, path, start)) for start, end in stretches.items()}
 
@@ -233,7 +235,8 @@ def _data_of(path: str, size: int) -> Iterator[tuple[int, int]]:
 
 
 def _read_file(path: str, offset: int, view: memoryview) -> None:
-    with open(path, "rb") as file:
-        file.seek(offset)
+    is_open = os.access(path, os.R_OK)
+    with open(path, "rb") if is_open else io.BytesIO(read_range(path, offset, len(view))) as file:
+        file.seek(offset if is_open else 0)
         if file.readinto(view) != len(view):
             raise OSError(f"{os.path.realpath(path)} has shrunk while the rank stood still")
