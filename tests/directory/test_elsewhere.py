@@ -283,3 +283,11 @@ def test_no_call_goes_on_with_a_name_that_a_rollback_could_not_undo(tmp_path, se
 @pytest.mark.parametrize("seed", [146, 242, 330])
 def test_renamed_folders_are_undone_whatever_has_taken_their_places(tmp_path, seed):
     assert not run_elsewhere(tmp_path, seed)["stopped by name"]
+
+
+def test_a_rollback_undoes_a_write_and_a_new_link_to_that_file(tmp_path, home):
+    before, job = contents(home), Job(tmp_path)
+    job.ranks[0].append(home / "log", b"more")
+    job.ranks[0].link(home / "log", home / "alias")
+    job.restart()
+    assert (contents(home), job.workers[0].stale_files()) == (before, [])

@@ -143,7 +143,9 @@ def _in_order_of_undoing(records: list[Record]) -> Iterator[Record]:
     """
     present, waiting = [], []
     for record in records:
-        if state_of(record.path).mode:
+        if (state := state_of(record.path)).inode and not record.was().mode and os.lstat(record.path).st_nlink > 1:
+            yield record  # a new hard link, whose proof would not outlast the undo of its file
+        elif state.mode:
             present.append(record)
         elif stat.S_ISDIR(state_of(os.path.dirname(record.path)).mode):
             yield record
