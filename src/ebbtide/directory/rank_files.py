@@ -153,7 +153,7 @@ class RankFiles:
         with self.lock, naming_trouble(path):
             afters: list[After] = []
             if self.noter:
-                if self.noter.is_first_to_look and (isinstance(event, Open) or event == Read(path, opened=True)):
+                if self.noter.is_first_to_look and _opens_a_file(event):
                     afters.append(partial(self._note_reading, path))  # since another thread may close it meanwhile
                     self._note_reading(path)
                 if self.is_private:
@@ -252,7 +252,9 @@ class RankFiles:
             case Rename(old, new):
                 changed = _renamed_names(old, new)
             case Read(path) | Open(path) if self._only_looks(event) and noter.may_look_first(path):
-                noter.is_first_to_look = self.first_makers.is_unannounced(self.journal.relative(path))
+                name = self.journal.relative(path)
+                is_judged_at_close = _opens_a_file(event) and name not in noter.uses.of("wrote")
+                noter.is_first_to_look = is_judged_at_close or self.first_makers.is_unannounced(name)
         numbers = {name: self.first_makers.announce(name) for name in map(self.journal.relative, changed)}
         with self.lock:
             for name, number in numbers.items():
@@ -266,7 +268,7 @@ class RankFiles:
         return is_file and may_update and not (event.restored or self.shipped.is_borrowed(event.path))
 
     def _note_reading(self, path: str, result: int = 0) -> None:
-        if self.noter and os.path.isfile(path):
+        if self.noter:
             self.noter.note("reading", path)
 
     def _after_close(self, path: str, result: int) -> None:
@@ -445,6 +447,10 @@ class RankFiles:
                     self.journal.keep_name(twin)
                     os.unlink(twin)
                     os.link(path, twin)
+
+
+def _opens_a_file(event: FileEvent) -> bool:
+    return (isinstance(event, Open) or (isinstance(event, Read) and event.opened)) and os.path.isfile(event.path)
 
 
 def _may_hold(pids: list[int], inode: int) -> bool:
