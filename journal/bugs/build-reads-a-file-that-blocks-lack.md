@@ -17,10 +17,13 @@ A module that the build only read was at first planned as code, so that its stal
 
 **Listings.** Another tester found that a build which listed six folders, and read a file in one, got only that one, and that files which a build only lists were not shipped at all.
 The copy now notes what each listing gives the job: a pattern's matches, or else all of the folder's names. If any of that is not shipped, the job is built again without it.
-If its attributes or the user's globals then differ, or if the build has read a part of it, all of it is shipped, with the limits above. Folders go whole.
+If its attributes or the user's globals then differ, all of it is shipped, with the limits above. So is any one listing from which the build has read a file. Folders go whole.
 
 Shipping whatever is listed was rejected: a constructor that filters `os.listdir()` for files that `--include` names would ship, or be refused for, all of its neighbours.
 
 Such a job is built up to three times at `submit`, since a variable that differs in every build, as a time does, proves nothing. A listing that shapes no other variable, like one that only a hook makes, still needs `--include`.
+
+An independent tester (a model) found three faults in the first version. One listing that was read shipped all the others, a time in seconds could pass for a difference, and a time in a dict hid the files beside it.
+So a variable must now agree in a build with all files before and after, and dicts and objects are compared in parts.
 
 **Test.** `tests/job/test_first_build.py`.

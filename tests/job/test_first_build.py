@@ -337,3 +337,21 @@ def test_a_listed_file_that_is_large_or_may_be_secret_must_be_named_or_ignored(p
             print(name, file=ignored)
     shipped = first_build.build("job.py:Solver", [], {})[0].files
     assert {file.name for file in shipped} - {".ebbtideignore"} == {"a", "job.py"}
+
+
+@pytest.mark.parametrize(
+    "top",
+    [
+        "[open(name).read() for name in glob.glob('data/*')]; print(len(glob.glob('out/*')))",
+        "import time; CONFIG = dict(case=dict(files=glob.glob('data/*'), began=time.time()))",
+    ],
+)
+def test_only_the_listing_that_the_job_needs_is_shipped(project, top):
+    write(project, {"data/a": "", "out/old": "", "job.py": JOB.format(IMPORTS + top)})
+    assert first_build.build("job.py:Solver", [], {})[0].files == [project / "data/a", project / "job.py"]
+
+
+def test_a_coarse_clock_that_ticks_after_the_first_build_ships_nothing(tmp_path, project):
+    top = f"TICK = os.path.exists('{tmp_path}/tick'); open('{tmp_path}/tick', 'w').close(); glob.glob('out/*')"
+    write(project, {"out/old": "", "job.py": JOB.format(IMPORTS + top)})
+    assert first_build.build("job.py:Solver", [], {})[0].files == [project / "job.py"]

@@ -14,6 +14,7 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain, filterfalse
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 from msgspec import Struct, structs
@@ -22,7 +23,7 @@ from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.fingerprints import fingerprint, is_own, public_globals
+from ebbtide.job.fingerprints import fingerprint, has_own_code, is_own, public_globals
 from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
 from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile, holds_secret
 from ebbtide.job.loading.program import MAIN_NAMES
@@ -31,6 +32,8 @@ from ebbtide.job.loading.trial_copy import TrialCopy
 from ebbtide.job.loading.trial_program import TrialProgram
 from ebbtide.job.loading.whole_folder import MOST_BYTES, MOST_FILES
 from ebbtide.job.process import fresh
+
+_DEPTH, _MOST_PARTS = 4, 100  # of the dicts and objects whose parts are compared one by one
 
 
 class BuildReport(Struct, frozen=True):
@@ -43,8 +46,8 @@ class BuildReport(Struct, frozen=True):
     state_only: bool
     looked_at: set[Path]  # as in `TrialCopy`
     read: set[Path]
-    listed: set[Path]
-    variables: set[tuple[str, str, bytes]]  # with their hashes, if a listing may have shaped them
+    listings: list[set[Path]]
+    variables: set[tuple[str, object]]  # with their hashes, if a listing may have shaped them
 
 
 _Builder = Callable[..., BuildReport]
@@ -68,13 +71,17 @@ def build(
         attempt = partial(_build_in_copy, folder, call, partial(_build_here, dict(params), set(optional)))
         built = attempt(planning(plan, target, include), sees_all=True)
         chosen = planning(plan, target, include, built.seen)
-        if data := _unnamed_data(chosen, built, listed=set()):
-            built.seen.data.extend(map(str, data))
-            chosen = planning(plan, target, include, built.seen)
-        if _needs_what_it_lists(chosen, built, attempt):
-            data += _unnamed_data(chosen, built, built.listed)
-            built.seen.data[:] = map(str, data)
-            chosen = planning(plan, target, include, built.seen)
+        data = list[Path]()
+
+        def with_data(listings: Iterable[set[Path]]) -> Plan:
+            data.extend(more := _unnamed_data(chosen, built, set[Path]().union(*listings)))
+            built.seen.data.extend(map(str, more))
+            return planning(plan, target, include, built.seen) if more else chosen
+
+        chosen = with_data([])
+        read = {place for path in data for place in (path, *path.parents)}
+        chosen = with_data(listing for listing in built.listings if listing & read)
+        chosen = with_data(built.listings) if _needs_what_it_lists(chosen, built, attempt) else chosen
         check_bundles(chosen, built.seen)
         _check_inputs(chosen, built, attempt)
         if any(Path(one.path).is_relative_to(folder) for one in built.inputs):  # which have yet to be uploaded
@@ -112,14 +119,15 @@ def _outline(built: BuildReport) -> tuple[int, set[tuple[tuple[str, ...], str | 
 
 
 def _needs_what_it_lists(chosen: Plan, built: BuildReport, attempt: _Builder) -> bool:
-    """Whether the build has read any of that, or gives another job with only the files that blocks would have."""
-    if not built.listed.difference(*((path, *path.parents) for path in chosen.files)):
+    """Whether the build gives another job with only the files that blocks would have.
+
+    A variable counts only if it is alike before and after that build, with all files, since it may hold the time.
+    """
+    if not set[Path]().union(*built.listings).difference(*((path, *path.parents) for path in chosen.files)):
         return False
-    if any(built.listed.intersection((path, *path.parents)) for path in map(Path, built.seen.data)):
-        return True
     try:
-        differing = attempt(chosen, sees_all=False).variables - built.variables
-        return bool(differing and differing & attempt(chosen, sees_all=False).variables)  # a time differs in any two
+        lost = built.variables - attempt(chosen, sees_all=False).variables
+        return bool(lost and lost & attempt(chosen, sees_all=True).variables)
     except JobError:
         return True
 
@@ -161,7 +169,7 @@ def _build_in_copy(folder: Path, call: _Builder, build_here: _Builder, chosen: P
     """Every build runs at one path, since the job's variables may hold it. The first one's files are kept."""
     top, first = folder / "copy", folder / "first"
     with ExitStack() as cleanup:
-        if not sees_all:
+        if top.exists():
             top.rename(first)
             cleanup.callback(first.rename, top)
             cleanup.callback(remove_tree, top)
@@ -191,18 +199,26 @@ def _build_here(params: dict[str, Any], optional: set[str], top: Path, chosen: P
     loaded = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before}
     seen = structs.replace(program.seen, installed=sorted(loaded.difference(program.seen.modules, MAIN_NAMES)))
     state_only = job.state_only is True
-    read, listed = copy.read | copy.found_by_name(), copy.found_by_listing()
+    read, listed = copy.read | copy.found_by_name(), copy.listings()
     with copy.unwatched():
         uses = copy.looked_at, read, listed, _hash_variables(job) if listed or not sees_all else set()
     return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, *uses)
 
 
-def _hash_variables(job: Job) -> set[tuple[str, str, bytes]]:
-    """The job's attributes and the user's globals, and the names of each holder's, since one may be missing."""
-    holders = {name: public_globals(module) for name, module in sys.modules.copy().items() if is_own(module)}
-    holders[""] = vars(job) | {"<with its slots>": job}
-    named = ((holder, *item) for holder, own in holders.items() for item in (*own.items(), ("", sorted(own))))
-    return {(holder, name, fingerprint(value).digest) for holder, name, value in named}
+def _hash_variables(job: Job) -> set[tuple[str, object]]:
+    """The job's attributes and the user's globals, in parts, so that a time in one part hides no other."""
+    own = {name: public_globals(module) for name, module in sys.modules.copy().items() if is_own(module)}
+    left, found = [(name, value, 0) for name, value in (own | {"": vars(job), "slots": (job,)}).items()], set[Any]()
+    for name, value, depth in left:  # which grows meanwhile
+        is_record = isinstance(value, SimpleNamespace) or has_own_code(type(value))
+        parts = getattr(value, "__dict__", value) if is_record else value
+        if isinstance(parts, dict | list):
+            found.add((name, len(parts)))
+        if isinstance(parts, dict) and depth < _DEPTH and (not depth or len(parts) < _MOST_PARTS):
+            left += [(f"{name}.{key}", part, depth + 1) for key, part in parts.items()]
+        else:
+            found.add((name, fingerprint(value).digest))
+    return found
 
 
 class _Inputs:

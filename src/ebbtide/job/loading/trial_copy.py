@@ -34,7 +34,7 @@ class TrialCopy:
         self.top, self._copies = top, copies  # as in `Plan`
         self.looked_at: set[Path] = set()  # originals that the job has found without their being shipped
         self.read: set[Path] = set()  # those of them that it has opened
-        self._listed: set[Path] = set()  # the names that its listings and patterns have given it
+        self._listings: list[set[Path]] = []  # the names that each listing or pattern has given it
         self._folders_read: set[Path] = set()
         self._sought: set[Path] = set()
         self._versions: dict[Path, tuple[int, int, int] | None] = {}  # of each original's copy, as it was made
@@ -74,11 +74,12 @@ class TrialCopy:
         sought = {str(self.place_of(one)): one for one in unshipped if one.parent not in self._folders_read}
         return {one for place, one in sought.items() if os.path.isfile(place) and not self.was_written(place)}
 
-    def found_by_listing(self) -> set[Path]:
-        """The files and folders that listings have shown the job, and that it has neither removed nor written."""
+    def listings(self) -> list[set[Path]]:
+        """The files and folders that each has shown the job, and that it has neither removed nor written."""
         with self.unwatched():
-            left = {one for one in self._listed if one.exists() and self.place_of(one).exists()}
-            return {one for one in left if not self.was_written(str(self.place_of(one)))}
+            left = {one for one in set[Path]().union(*self._listings) if one.exists() and self.place_of(one).exists()}
+            left -= {one for one in left if self.was_written(str(self.place_of(one)))}
+            return [listing & left for listing in self._listings if listing & left]
 
     @contextmanager
     def unwatched(self) -> Iterator[bool]:
@@ -104,9 +105,10 @@ class TrialCopy:
 
         @functools.wraps(search)
         def matches(*arguments: Any, **options: Any) -> Iterator[Any]:
+            self._listings.append(listing := set[Path]())
             for one in search(*arguments, **options):
                 original = self._look_for(Path(os.fsdecode(options.get("root_dir") or ""), os.fsdecode(one)), 0)
-                self._listed.update([original] if original else [])
+                listing.update([original] if original else [])
                 yield one
 
         return matches
@@ -143,8 +145,8 @@ class TrialCopy:
             self._folders_read.add(folder)
             is_by_pattern = any(one.f_code.co_qualname == _MATCHES for one, _ in traceback.walk_stack(sys._getframe()))
             with self.unwatched(), suppress(OSError):
+                self._listings.append(set() if is_by_pattern else set(folder.iterdir()))
                 for original in folder.iterdir():
-                    self._listed.update([] if is_by_pattern else [original])
                     with suppress(OSError):
                         self._show(original, is_shipped=False)
 
