@@ -12,7 +12,7 @@ Status: partly fixed
 A file about the host, such as `/proc/meminfo`, is opened again by name if its position is 0. On a host with 800 processes, plain mode then refused 1 of 30 saves, against 28.
 Namespaces refused 3, against 10. Those were amid `/sys`, which that first version did not wait for (one run each).
 
-**Cost.** A save that is refused for a file that stays open now takes 2 s.
+**Cost.** The first save that is refused for a file that stays open takes 2 s. At first each did, as another tester found, so the tracer now remembers such descriptors.
 
 **Still open.** A file that is kept open and is about a process, or whose position is not 0. The kernel does not show the text that it holds for a half-read file, and reading the rest would take it from the rank.
 

@@ -1,5 +1,6 @@
 """A rank finds nothing changed after a move, or else its new host refuses it."""
 
+import asyncio
 import os
 import signal
 import sys
@@ -315,3 +316,13 @@ for then, now, more in zip(earlier, usages(), (0, 0, 30_000)):
         await run.move()
         await run.move()
         await run.finish()
+
+
+async def test_only_one_save_waits_for_a_file_in_proc_that_stays_open(monkeypatch):
+    monkeypatch.setattr(tracer, "FREEZE_WITHIN_S", 1000)
+    async with Run(sys.executable, "-c", PROGRAM.format(before="kept = open('/proc/self/statm')", after="")) as run:
+        await run.until_printed()
+        for reading_s in 0.05, 1000:
+            monkeypatch.setattr(rank, "READING_S", reading_s)
+            with pytest.raises(Unsavable, match="statm"):
+                await asyncio.wait_for(run.save(), 30)

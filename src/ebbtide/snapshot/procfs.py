@@ -88,15 +88,15 @@ def can_be_opened_again(tid: int, descriptor: int) -> bool:
     return bool(is_the_hosts) and os.path.isfile(link) and not position_and_flags(tid, descriptor)[0]
 
 
-def is_read_by(tid: int) -> bool:
-    """Whether the task has anything else open in /proc or /sys."""
+def read_by(tid: int) -> set[tuple[int, str]]:
+    """The task's other descriptors in /proc or /sys, with their names."""
+    found = set()
     for number in map(int, os.listdir(f"/proc/{tid}/fd")):
         with suppress(FileNotFoundError):  # another thread has closed it
-            if re.match(r"/proc(/|$)", os.readlink(f"/proc/{tid}/fd/{number}")) and not can_be_opened_again(
-                tid, number
-            ):
-                return True
-    return False
+            name = os.readlink(f"/proc/{tid}/fd/{number}")
+            if re.match(r"/(proc|sys)(/|$)", name) and not can_be_opened_again(tid, number):
+                found.add((number, name))
+    return found
 
 
 def areas(pid: int) -> list[Area]:

@@ -160,6 +160,7 @@ class ProcessNotes(Struct):
     lost_program: int | None = None  # the tracer's descriptor for it; see `lost_programs`
     program_copy: Path | None = None  # that it is about to execute
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
+    kept_in_proc: set[tuple[int, str]] = set()  # descriptors for whose closing the last freeze waited in vain
     heeds_timeouts: bool = False  # see `interrupted`
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
@@ -175,7 +176,7 @@ class ProcessNotes(Struct):
 
     def forked(self) -> "ProcessNotes":
         child = ProcessNotes(self.program, self.lost_program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
-        child.heeds_timeouts = self.heeds_timeouts
+        child.heeds_timeouts, child.kept_in_proc = self.heeds_timeouts, self.kept_in_proc
         return child
 
     def on_exec(self) -> None:

@@ -69,7 +69,7 @@ class Tracer:
     def freeze(self, reading_s: float) -> None:
         """The caller must `wake` the tree now and then, since a thread may never stop."""
         tree, deadline = self.tree, time.monotonic() + FREEZE_WITHIN_S
-        self._freezing, self._reading_until = True, time.monotonic() + reading_s
+        self._freezing, self._reading_until = True, reading_s and time.monotonic() + reading_s
         self._interrupt_all()
         # The rank itself may kill a task that is held already. That task's end is then awaited.
         while late := [task for task in tree.tasks.values() if not task.held] or self._dying():
@@ -286,8 +286,11 @@ class Tracer:
 
     def _hold(self, task: Task) -> None:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""
-        if time.monotonic() < self._reading_until and not task.suspended and procfs.is_read_by(task.tid):
-            return task.resume()
+        if self._reading_until and not task.suspended:
+            reading = procfs.read_by(task.tid)
+            if reading and reading.isdisjoint(task.process.kept_in_proc) and time.monotonic() < self._reading_until:
+                return task.resume()
+            task.process.kept_in_proc = reading
         at = task.process.vdso_at = task.process.vdso_at or vdso.address(task.tid)
         code = range(at, at + len(vdso.code()))
         if task.suspended or task.registers().ip not in code:
