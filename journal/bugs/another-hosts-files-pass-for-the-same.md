@@ -17,5 +17,7 @@ Waiting for any hash was rejected: a terabyte that is only sampled would hold th
 
 **Still open.** The library. Which file a program will load cannot be known before it asks, and by then its first host may be gone. Only a copy of that whole host would give the same bytes.
 Comparing with what other ranks have loaded misses a library that all load late, and would refuse hosts that differ only in a security update, on which `mpiexec` runs.
+Two more ways were weighed, and not built. Storing all that might be loaded means 1,676 libraries of 1.1 GiB under `/usr/lib` on the test host, and 537 of 481 MiB in the project's environment, and still misses
+any other folder. A list of just their sizes took 3.8 s to make (one run), has the same gap, and could only stop a job whose hosts differ in a harmless update.
 
 **Test.** The first three in `tests/snapshot/test_moves.py`. What is open is in `tests/known_issues/test_moves.py`.

@@ -8,4 +8,7 @@ Status: open
 
 **Not built.** Building each checkpoint on the last but one would keep them apart. But the sweep relies on an image needing only what its predecessor needs, unchanged memory would take twice the space, and the libraries would still be common.
 
+A second parity object for each stripe of pages would pass the test, but leave the fault. Both checkpoints also need the libraries' packs, unchanged files, the code and earlier output, of which the small ones are
+stored just twice. So all that is stored would need a third copy or a second parity: half as many bytes again for any stream of up to 8 MiB, as most saves after the first are.
+
 **Test.** `tests/known_issues/test_stores.py::test_two_lost_objects_spoil_only_one_of_the_two_kept_checkpoints`.

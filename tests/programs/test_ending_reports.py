@@ -27,3 +27,11 @@ def test_each_line_of_ebbtides_begins_with_its_name(shared_cluster, tmp_path):
     said = run_script("./solver wait", "mpicc.openmpi", shared_cluster, tmp_path, 124).stderr
     assert "needs libraries" in said and "rank 0 waits" in said
     assert all(line.startswith("ebbtide: ") for line in said.splitlines())
+
+
+def test_a_rank_that_exits_between_two_programs_ends_the_job_with_its_status(shared_cluster, tmp_path):
+    source = "#include <mpi.h>\nint main() { MPI_Init(0, 0), MPI_Barrier(MPI_COMM_WORLD), MPI_Finalize(); }"
+    subprocess.run(["mpicc.mpich", "-xc", "-", "-o", "solver"], input=source, text=True, cwd=tmp_path, check=True)
+    script = './solver; [ "$PMI_RANK" != 1 ] || exit 3; ./solver'
+    said = run_command("run", "-C", shared_cluster.directory, "-n", 2, "--", "sh", "-c", script, cwd=tmp_path, status=3)
+    assert "rank 1 exited with status 3, while" in said.stderr and "roll" not in said.stderr

@@ -83,7 +83,7 @@ def test_ranks_whose_link_has_broken_are_not_saved():
 
 @pytest.mark.parametrize(("status", "expected"), [(3, 3), (0, 1)])
 def test_a_rank_that_ends_without_mpi_while_others_wait_for_it_ends_the_job(status, expected):
-    ending = ending_of(doomed(ranks.Ended(2, status, used_mpi=False), step=0))
+    ending = ending_of(doomed(ranks.Ended(2, status, programs=0), step=0))
     assert ending.status == expected and f"rank 2 exited with status {status}, while" in ending.cause
 
 

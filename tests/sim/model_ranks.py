@@ -163,7 +163,7 @@ class ModelRanks:
             if memory.is_fenced:
                 self._tell(ranks.Fenced(rank, memory.fences, {str(rank): "put"}))
             if memory.status is not None:
-                self._tell(ranks.Ended(rank, memory.status, used_mpi=memory.sent > 0))
+                self._tell(ranks.Ended(rank, memory.status, programs=min(memory.sent, 1)))
             self._tell(ranks.Restored(rank))
             self._run()
 

@@ -356,7 +356,7 @@ class Ended:
 
     rank: int
     status: int
-    used_mpi: bool = True
+    programs: int = 1  # the MPI programs that it has run
 
 
 @dataclass(frozen=True)
@@ -460,6 +460,7 @@ class Activity:
     busy_s: float  # processor time outside MPI's waits and polls
     waits: Sequence[str] = ()  # what each rank waits for; empty unless every rank that could run is blocked in MPI
     received_bytes: int = 0  # rises while a long message is on its way
+    programs: int = 0  # the most MPI programs that any one rank has started
 
 
 class Ranks(Protocol):

@@ -150,7 +150,8 @@ class Meter:
         sent = sum(counts.messages_sent for counts in counters.values())
         received = sum(counts.messages_taken for counts in counters.values())
         received_bytes = sum(counts.bytes_taken for counts in counters.values())
-        return Activity(sent, received, self._busy_s, [words for *_, words in waits], received_bytes)
+        programs = max((resident.ports.fabric.generation for resident in self._residents.values()), default=0)
+        return Activity(sent, received, self._busy_s, [words for *_, words in waits], received_bytes, programs)
 
     def positions(self) -> list[Position]:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""

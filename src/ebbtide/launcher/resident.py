@@ -238,7 +238,7 @@ class Resident:
             in_mpi = (pid for pid in process.pids() if process.inner_id(pid) == self._record.mpi_process)
             self._mpi_pid = next(in_mpi, process.pid) if self.ports.fabric.is_joined else None
         else:
-            self._emit(interface.Ended(self.rank, self.status, bool(self.ports.fabric.generation)))
+            self._emit(interface.Ended(self.rank, self.status, self.ports.fabric.generation))
         if fence := self.ports.fabric.fence:
             self._on_fabric(fence)
         self._emit(interface.Restored(self.rank))
@@ -466,7 +466,7 @@ class Resident:
             self.ports.flush_output()
             self.status = ending.status
             if not self.hooks and not self.check_company():
-                self._emit(interface.Ended(self.rank, ending.status, bool(self.ports.fabric.generation)))
+                self._emit(interface.Ended(self.rank, ending.status, self.ports.fabric.generation))
             self._has_ended.set()
 
     def _judge(self, status: int) -> interface.Event | None:

@@ -5,6 +5,7 @@ begins from a checkpoint, knows them all after one round.
 """
 
 import functools
+import math
 import operator
 
 from ebbtide.job.spec import Ending
@@ -24,7 +25,12 @@ class ProgramRun:
         self.active_until = 0  # the boundary after the last round in which a rank got further
         self.awaits_input = False  # a rank has been seen to wait for standard input, and none has got further since
         self.statuses: dict[int, int] = {}  # of the ranks that have ended
-        self.has_outsider = False  # one of them never used MPI, so nothing of its own can still be on its way
+        self._fewest_programs, self._most_programs = math.inf, 1
+
+    @property
+    def has_outsider(self) -> bool:
+        """Whether a rank has ended without joining an MPI program that another has begun, so that it never ends."""
+        return self._fewest_programs < self._most_programs
 
     @property
     def ending(self) -> Ending:
@@ -37,7 +43,9 @@ class ProgramRun:
     def add(self, done: Done) -> None:
         self.awaits_input &= not done.progressed
         self.statuses |= done.statuses
-        self.has_outsider |= bool(done.outsiders)
+        self._most_programs = max(self._most_programs, done.most_programs)
+        if done.fewest_programs is not None:
+            self._fewest_programs = min(self._fewest_programs, done.fewest_programs)
 
     def early_end(self) -> Ending | None:
         """Blames a rank that has ended, if any has. Call it only when others are known to wait in vain."""

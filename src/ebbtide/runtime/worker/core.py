@@ -400,7 +400,8 @@ class Worker:
             uses=np.array([usage.uses.get(rank, (0, 0)) for rank in self._mine], np.float32).tobytes(),
             progressed=self._has_progressed or not self._is_program,
             statuses={rank: ended.status for rank, ended in self._ended.items()},
-            outsiders=[rank for rank, ended in self._ended.items() if not ended.used_mpi],
+            fewest_programs=min((ended.programs for ended in self._ended.values()), default=None),
+            most_programs=activity.programs,
             ending=self._ending,
             stale_files=list(usage.stale_files[:MOST_STALE_FILES]),
         )
