@@ -9,5 +9,6 @@ Status: open
 **Cause.** A process has its variables in its own memory.
 
 **No fix is possible** in general. Python, shells and libraries copy the values at their start, so replacing the C library's table would leave one process with two values for each.
+Renewing them only at an `exec` was weighed too. A script's `~/x` and its tool's `$HOME/x` would then be two files, where today they are one.
 
 **Test.** `tests/known_issues/test_ranks.py`.
