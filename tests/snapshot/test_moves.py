@@ -325,4 +325,5 @@ async def test_only_one_save_waits_for_a_file_in_proc_that_stays_open(monkeypatc
         for reading_s in 0.05, 1000:
             monkeypatch.setattr(rank, "READING_S", reading_s)
             with pytest.raises(Unsavable, match="statm"):
-                await asyncio.wait_for(run.save(), 30)
+                async with asyncio.timeout(30):
+                    await run.save()

@@ -12,15 +12,15 @@ int main(void) {
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
     for (int t = 0; t < sizeof types / sizeof *types; t++)
-        for (int o = 0; o < sizeof operations / sizeof *operations; o++) {
-            long given[4] = {rank ? 0x05000300 : 0x83f00701, rank, 1}, got[4] = {0};
-            int size;
+        for (int turn = 0; turn < 2 * sizeof operations / sizeof *operations; turn++) {
+            long given[4] = {rank ? 0x05000300 : 0x83f00701, rank, 1}, got[4] = {given[0], given[1]};
+            int size, o = turn / 2;
             MPI_Request request;
             MPI_Type_size(types[t], &size);
-            int error = o % 2 ? MPI_Allreduce(given, got, 16 / size, types[t], operations[o], MPI_COMM_WORLD)
-                              : MPI_Iallreduce(given, got, 16 / size, types[t], operations[o], MPI_COMM_WORLD, &request)
-                                    ?: MPI_Wait(&request, MPI_STATUS_IGNORE);
-            if (!error && !rank) printf("%d %d %lx %lx\n", t, o, got[0], got[1]);
+            int error = turn % 2 ? MPI_Allreduce(MPI_IN_PLACE, got, 16 / size, types[t], operations[o], MPI_COMM_WORLD)
+                                 : MPI_Iallreduce(given, got, 16 / size, types[t], operations[o], MPI_COMM_WORLD, &request)
+                                       ?: MPI_Wait(&request, MPI_STATUS_IGNORE);
+            if (!error && !rank) printf("%d %d %lx %lx\n", t, turn, got[0], got[1]);
         }
     MPI_Finalize();
 }
