@@ -14,9 +14,11 @@ The same tester then found three more wrong answers from names that checkpoints 
 - Lines that were rolled back stayed on a paused host's disk. The job saved elsewhere before it came to that log again, and later returned there.
 - A block moved away and back. Its first worker gave no new notice of a scratch name that the other had dropped, so a lost machine left doubled lines.
 
-So only a name that one worker has both made and removed may be dropped. One that has come with a moving rank, a checkpoint or an earlier attempt's notice is listed for good.
+So a name is listed for good once another host may have a version of it: it has been stale, or has a notice whose change no journal shows to be undone. And a worker gives a new notice when a rank returns.
 
-**Cost.** Each move and rollback adds the scratch names that were used since the last save to all later checkpoints.
+A first version listed every name for good that had come with a move or a rollback. An independent tester (a model) saw it stop a right job, which resumed while another program held a lock that the job had once taken.
+
+**Cost.** That stop remains for a job whose journal was lost with its machine while it used such a lock.
 
 **Test.** `test_a_removed_file_is_named_if_a_visit_to_the_older_checkpoint_has_brought_it_back`, `test_a_version_that_the_job_has_left_on_another_host_is_named_when_it_returns` and
 `test_a_scratch_name_is_still_watched_once_its_rank_has_moved_away_and_back` in `tests/directory/test_others_data.py`.

@@ -502,11 +502,12 @@ def test_a_version_that_the_job_has_left_on_another_host_is_named_when_it_return
         job.save()
     partial.rename(there)
     job.restart()
-    if is_saved:
-        job.ranks[0].write(partial, b"new")
-        job.ranks[0].remove(partial)
     for _ in range(4):
+        if is_saved:
+            job.ranks[0].write(partial, b"new")
+            job.ranks[0].remove(partial)
         job.save()
+        job.restart()
     there.rename(partial)
     job.restart()
     assert job.workers[0].stale_files() == [str(partial)]
@@ -529,3 +530,18 @@ def test_a_scratch_name_is_still_watched_once_its_rank_has_moved_away_and_back(t
     remove_tree(tmp_path / "code.elsewhere")
     job.restart()
     assert job.workers[0].stale_files() == [f"{home}/rows"]
+
+
+@pytest.mark.parametrize("past", ["a move", "a rollback", "a rollback within the lock"])
+def test_anothers_lock_is_not_stale_because_the_job_has_once_taken_it(tmp_path, home, past):
+    job, lock = Job(tmp_path), home / "lock"
+    for turn in range(5):
+        job.ranks[0].mkdir(lock)
+        if turn or past != "a rollback within the lock":
+            job.ranks[0].rmdir(lock)
+        if not turn:
+            job.move(0) if past == "a move" else job.restart()
+        job.save()
+    lock.mkdir()
+    job.restart()
+    assert job.workers[0].stale_files() == []

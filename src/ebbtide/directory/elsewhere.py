@@ -65,6 +65,7 @@ class Carried(Struct, frozen=True):
     stale: dict[bytes, bool]
     ceded: set[bytes] = set()
     renewed: set[bytes] = set()
+    listed_in: dict[bytes, int] = {}
 
 
 class Elsewhere:
@@ -82,8 +83,8 @@ class Elsewhere:
         self._paths = defaultdict[int, set[bytes]](set)  # by rank, those that it has changed
         self._held: dict[int, list[Entry]] = {}  # by rank, those that it had open or mapped when it was last captured
         self._was_there: dict[bytes, bool] = {}  # before this worker first changed it
-        # A name that the job has made and removed is still listed, until this interval is forgotten. One that comes
-        # from another worker or attempt always is, since another machine may have a version of it.
+        # A name that the job has made and removed is still listed, until this interval is forgotten. With END it always
+        # is, since another host may have the job's version. A checkpoint says that in the entry's `written_in`.
         self._listed_in: dict[bytes, int] = {}
         self._made: set[bytes] = set()  # all that is in these files has come from the job
         self._notes: dict[bytes, Note] = {}  # of this interval
@@ -168,6 +169,7 @@ class Elsewhere:
         self.stale_as[wanted.path] = b"\0stale" + digest(state_of(wanted.path))
         self.stale[wanted.path] = self.stale.get(wanted.path, True) and is_plain and not _has_several_names(wanted.path)
         self._renewed.discard(wanted.path)
+        self._listed_in[wanted.path] = END
 
     def begin(self, saved: list[Entry]) -> set[bytes]:
         """Blocks. Compares the files with the checkpoint's states, and with those that the store has from later on.
@@ -209,9 +211,14 @@ class Elsewhere:
         spoiled = {inode for path, inode in linked.items() if inode and path in self.stale}
         for path in (path for path in linked.keys() - self.stale.keys() if state_of(path).inode in spoiled):
             self._mark_stale(Entry(path), is_plain=False)
-        changed = {state.path for state in (*saved, *noticed) if not state.is_only_held}
-        self._listed_in |= dict.fromkeys(changed, END)
-        return changed
+        changed = [state for state in saved if not state.is_only_held]
+        apart = {state.path for state in noticed if not self._undoing.has_seen_the_last_of(state.path)}
+        self._keep_listing({state.path: self._began_from[1] for state in changed if state.mode})
+        self._keep_listing(dict.fromkeys(apart.union(one.path for one in changed if one.written_in == END), END))
+        return apart.union(state.path for state in changed)
+
+    def _keep_listing(self, until: dict[bytes, int]) -> None:
+        self._listed_in |= {path: max(interval, self._listed_in.get(path, 0)) for path, interval in until.items()}
 
     def _return(self, removed: RemovedFile, place: Entry) -> None:
         """Gives the user a removed file from the store: in the `place` where the job expects it, or beside that."""
@@ -263,7 +270,7 @@ class Elsewhere:
             return not is_namesake and Record(self._interval, state.path).explains_the_file(state.inode)
 
         self.assign(rank, carried.own)
-        self._listed_in |= dict.fromkeys([*carried.own, *(state.path for state in carried.states if state.mode)], END)
+        self._keep_listing(carried.listed_in)
         self._ceded |= carried.ceded
         for path in carried.renewed - self._renewed:
             self.renew(path)
@@ -481,9 +488,9 @@ class Elsewhere:
             with suppress(FileNotFoundError):
                 state = Record(self._interval, path).was()
             if state.mode:
-                self._listed_in[path] = max(self._listed_in.get(path, 0), int(self._interval.name))
+                self._keep_listing({path: int(self._interval.name)})
             if path in self._listed_in or self._was_there.get(path, True):
-                states.append(state)
+                states.append(structs.replace(state, written_in=END if self._listed_in.get(path) == END else 0))
             else:  # it was a temporary file
                 del self._was_there[path]
                 for paths in (*self._paths.values(), self._made):
@@ -500,10 +507,12 @@ class Elsewhere:
         paths = {path for one in self.journal.parent.glob("by.*") for path in one.read_bytes().split(b"\0")[:-1]}
         states = [*map(state_of, paths), *(state for state in self._held.get(rank, ()) if state.path not in paths)]
         own = list(self._paths[rank])
-        return Carried(self._began_from, states, own, dict(self.stale), set(self._ceded), set(self._renewed))
+        stale, listed_in = dict(self.stale), dict(self._listed_in)
+        return Carried(self._began_from, states, own, stale, set(self._ceded), set(self._renewed), listed_in)
 
     def drop(self, rank: int) -> None:
-        self._paths.pop(rank, None)
+        for path in self._paths.pop(rank, set()).difference(*self._paths.values()):
+            self._was_there.pop(path, None)  # its next worker may drop the name, so a return needs a new notice
         self._held.pop(rank, None)
 
     def forget_before(self, interval: int) -> int:

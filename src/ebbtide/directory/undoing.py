@@ -28,10 +28,12 @@ class Undoing:
         self.unsafe: set[bytes] = set()  # a paused worker's rank may yet change these
         self._spent = defaultdict[bytes, list[Record]](list)  # records that leave nothing to undo here
         self._left = defaultdict[bytes, list[Record]](list)  # and those that could not be undone
+        self._intervals: list[Path] = []
         self._twins = Twins()
         self._deadline = time.monotonic() + patience_s
 
     def undo(self, interval: Path) -> None:
+        self._intervals.append(interval)
         paths = sorted(decode_entry(was.read_bytes()).path for was in interval.glob("*/was"))
         records = [record for path in paths if not (record := Record(interval, path)).has("settled")]
         self.unsafe.update(record.path for record in records if self._may_yet_change(record))
@@ -53,6 +55,15 @@ class Undoing:
             if record.is_as_it_was() and not record.has("linked") and record.path not in self.unsafe:
                 del self.refused[record.path]
         _put_times_back(interval, set(paths))
+
+    def has_seen_the_last_of(self, path: bytes) -> bool:
+        """Whether the journals show that the undone work has left no file of this name, on whatever host."""
+        records = [Record(interval, path) for interval in self._intervals]
+        with suppress(FileNotFoundError):  # another worker has just begun to change it
+            notes = [note for record in records for note in record.notes().values()]
+            is_left = any(note.calls or (note.state and note.state.mode) for note in notes)
+            return any(record.undone.exists() for record in records) and not is_left
+        return False
 
     def has_records_of(self, path: bytes) -> bool:
         return path in self._spent or path in self._left
