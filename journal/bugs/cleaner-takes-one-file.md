@@ -15,6 +15,7 @@ Each call now finds out whether it has met such a rename. Only the name that it 
 
 *`TMPDIR` and `/dev/shm`.* These travel in the rank's image, and have no journal. The worker now remembers the names that the rank's calls have left there (`directory/home_names.py`).
 It checks one before it is made again, and all at each capture and at the rank's end. On a cluster, a job that had lost one of ten such files rolled back once and gave the right sum.
+An independent tester (a model) found that a child which was killed within such a call turned the check off. Such a call now counts as over.
 
 **Cost.** To make and remove a file takes 918 to 1,415 µs in the job's directory, against 785 to 1,537, and 334 to 673 µs in `/dev/shm`, against 345 to 541 (three runs each, on a busy host).
 

@@ -12,7 +12,11 @@ Forked processes, and the file's end in an append, had the same fault.
 **Cost.** With four threads, a write of one byte takes 78 to 96 µs, against 57 to 59. With one it takes 59 to 70, against 55 to 69 (three runs each).
 
 **Still open.** A seek or a read by another thread can move the position in that same moment. Where such a program's bytes land is a race under `mpiexec` too. The tracer sees that afterwards, when the bytes
-that a rollback needs are gone, so it stops the job by name. It misses a race in which the position ends where it should, a third thread writes too, or the call is `splice` or `copy_file_range`.
-Preventing these takes a stop at every seek and read.
+that a rollback needs are gone, so it stops the job by name. That holds for every call that writes at the position, including `splice`, `copy_file_range` and `pwritev2`.
+It misses a race in which the position ends where it should, or a third thread writes too. These ways were weighed, and not built:
+
+- To stop at every seek and read would slow every job that reads files, and not only those that race.
+- To reserve the range with a seek, and write there with `pwrite`, would break threads that each seek to the end and write, which are right today.
+- To read the bytes back would stop ranks that rightly overwrite each other in one shared file.
 
 **Test.** `test_each_of_several_writes_at_once_through_one_descriptor_is_told_with_its_own_range` in `tests/snapshot/test_file_events.py`, and `tests/snapshot/test_raced_position.py`. What is open is in `tests/known_issues/test_ranks.py`.

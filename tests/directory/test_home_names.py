@@ -23,6 +23,11 @@ ORIGINS = {
     "made": "os.mkdir('in'); make('in/table')",
     "renamed with its folder": "os.mkdir('draft'); make('draft/table'); os.rename('draft', 'in')",
     "moved in": "os.mkdir(job + '/in'); make(job + '/in/table'); os.rename(job + '/in', 'in')",
+    "made before a kill within a call": """
+os.mkdir('in'); make('in/table'); os.mkfifo('pipe')
+(child := os.fork()) or make('pipe')
+while 'wait_for_partner' not in open(f'/proc/{child}/wchan').read() and time.process_time() < 2: pass
+os.kill(child, 9); os.wait()""",
     "restored": "os.mkdir('in'); make('in/table')",
 }
 OWN_REMOVALS = """

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from ebbtide.base.cleaners import removed_by_a_cleaner
 from ebbtide.directory.journal import names_below
+from ebbtide.snapshot.file_events import AtHome
 from ebbtide.snapshot.view import is_direct
 
 
@@ -18,9 +19,11 @@ class HomeNames:
     def __init__(self) -> None:
         self._known: set[str] = set()
         self._unsettled: set[str] = set()  # a slash at the end stands for all that is in a folder
-        self._calls = 0  # under way; one of them may be renaming the folder in which another works
+        self._calls: list[AtHome] = []  # under way; one of them may be renaming the folder in which another works
 
     def check(self, names: Iterable[str] | None = None) -> None:
+        for call in [call for call in self._calls if call.is_caller_gone()]:
+            self.end_call(call)
         for name in () if self._calls else self._known.intersection(self._known if names is None else names):
             try:
                 os.lstat(name)
@@ -29,15 +32,15 @@ class HomeNames:
             except PermissionError:  # the job has closed its folder
                 continue
 
-    def begin_call(self, names: tuple[str, ...], is_checked: bool) -> None:
-        folders = tuple(name for name in names if name.endswith("/"))
-        affected = {*names, *(name for name in (self._known if folders else ()) if name.startswith(folders))}
-        self.check(affected if is_checked else ())
+    def begin_call(self, call: AtHome) -> None:
+        folders = tuple(name for name in call.names if name.endswith("/"))
+        affected = {*call.names, *(name for name in (self._known if folders else ()) if name.startswith(folders))}
+        self.check(() if call.is_done else affected)
         self._unsettled |= affected
-        self._calls += 1
+        self._calls.append(call)
 
-    def end_call(self) -> None:
-        self._calls -= 1
+    def end_call(self, call: AtHome) -> None:
+        self._calls.remove(call)
         if not self._calls:
             folders = [name[:-1] for name in self._unsettled if name.endswith("/")]
             found = self._unsettled.union(folder + name for folder in folders for name in names_below(folder))

@@ -114,13 +114,13 @@ class RankFiles:
     def _before_at_home(self, event: AtHome) -> After | None:
         def end(result: int) -> None:
             if event.names:
-                self._home_names.end_call()
+                self._home_names.end_call(event)
             check_result(event.path, is_tight, result)
 
         self._room_at_home = self._room_at_home or Room(Path(event.path).parent)
         with naming_trouble(event.path):
             if event.names:
-                self._home_names.begin_call(event.names, is_checked=not event.is_done)
+                self._home_names.begin_call(event)
             is_tight = self._room_at_home.is_tight(event.size_bytes)
         if event.is_done:
             end(0)

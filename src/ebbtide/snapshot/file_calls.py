@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
+from msgspec import structs
+
 from ebbtide.snapshot import procfs, withheld
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import (
@@ -76,7 +78,8 @@ def events(
     elif tree.view.at_home(paths[-1].host) and (
         name.startswith(_NAMING) or (open_flags(name, arguments) or 0) & _WRITING
     ):
-        yield at_home(tree, [path.host for path in paths], with_contents=name.startswith("rename"))
+        call = at_home(tree, [path.host for path in paths], with_contents=name.startswith("rename"))
+        yield structs.replace(call, is_caller_gone=lambda: tree.tasks.get(task.tid) is not task)
 
 
 def at_home(tree: Tree, paths: list[str], with_contents: bool, is_done: bool = False) -> AtHome:
@@ -241,7 +244,9 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
                 if procfs.inode(now) == inode and now.st_size < status.st_size + written:
                     raise CannotGoOn(f"a write to {tree.view.inside(path)} has raced with a seek or a read")
 
-    if tree.setup.watcher and name in ("write", "writev", "sendfile") and not (append or unlinked):
+    is_copy = name in ("splice", "copy_file_range") and not arguments[3]
+    uses_position = is_copy or name == "sendfile" or ("write" in name and not is_placed)
+    if tree.setup.watcher and uses_position and not (append or unlinked):
         task.if_it_succeeds(check_position)
     start, size = _extent(task, name, arguments, position, status.st_size)
     start = status.st_size if append else max(start, 0)

@@ -110,6 +110,7 @@ class AtHome(Struct, frozen=True):
     size_bytes: int = 0
     names: tuple[str, ...] = ()  # that it may make or remove in the first two; "d/" stands for all that is in "d"
     is_done: bool = False  # the tracer has changed those itself
+    is_caller_gone: Callable[[], bool] = bool  # a call in which it is killed never returns
 
 
 FileEvent = AtHome | Open | Create | Remove | Rename | Write | SetAttributes | Read | Close | List | Lock
