@@ -26,6 +26,7 @@ def _judge_one(name, plain, folder, elsewhere):
     if done.returncode:
         return Verdict("stopped", done.stderr)
     left = pickle.loads((folder / "left").read_bytes())
+    plain["emitted"].sort(key=lambda output: output[:2])  # a company takes several of a member's steps at once
     found = difference(name, {thing: plain[thing] for thing in left}, left)
     return Verdict("differs", found) if found else Verdict("right")
 
