@@ -15,8 +15,8 @@ database drops those that it has not applied. Either may be a confirmed write.
 **Later.** Two taken peer ports were still refused. etcd lets a member have several peer addresses, so on one host each member now has a Unix socket too, which no other program can take.
 The quorum forms through those, and records all three new ports. A cluster of an earlier release gains the sockets at its first start, and until then can move only one port.
 
-**Fixed ports.** On one host, clusters with `first_port` get the sockets too, and that setting can change while they are down. A new range that overlaps the old one is refused,
-since a member would take another's messages until etcd had recorded the move. A cluster of an earlier release must first start once on its old ports.
+**Fixed ports.** On one host, clusters with `first_port` get the sockets too, and that setting can change while they are down. A new range that overlaps any earlier one, and is not the same, is refused,
+since a member would take another's messages until etcd had recorded the move. At first only the last range counted, and a tester (a model) got past that by way of one on which etcd had never started. A cluster of an earlier release must first start once on its old ports.
 
 **Still open.** The ports of a cluster on several hosts do not move, so the other program must give the port up. Between hosts there is no Unix socket through which a quorum could form.
 

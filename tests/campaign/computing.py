@@ -2,6 +2,7 @@
 
 import random
 import secrets
+from functools import partial
 
 from tests.campaign.clients import BLOCKS, JobPlan
 from tests.campaign.jobs import ComputingChurn
@@ -11,15 +12,16 @@ NAME_PREFIX = "computing-"
 # Only a job with slack begins to share, and these compete for the host's processors with the whole campaign.
 # With so much slack one whole core would cost as little as sharing, so they must also stay wide.
 PROGRAM_LIMITS = {"stretch": 8.0, "min_workers": 4}
-# The Python job's fixed-size time is about a second in all, which is less than one start takes among the others.
-PYTHON_LIMITS = {"stretch": 100.0, "min_workers": 6}
+PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
+# For `--slack`. The Python job's fixed-size time is about a second in all, which is less than one start takes.
+SLACK_STRETCH = 100.0
 TERMS = 500_000  # take about 5 ms to sum
 
 
-def draw_python_job(draw: random.Random, iterations: int) -> JobPlan:
+def draw_python_job(draw: random.Random, iterations: int, **limits: object) -> JobPlan:
     length, key = draw.randint(iterations, 2 * iterations), secrets.token_hex(8)
     params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-    options = PYTHON_LIMITS | {"name": NAME_PREFIX + key}
+    options = PYTHON_LIMITS | limits | {"name": NAME_PREFIX + key}
     return JobPlan(ComputingChurn, params, draw.randint(6, 8), "adaptive", key, options)
 
 
@@ -31,3 +33,4 @@ def draw_program(draw: random.Random, iterations: int) -> ProgramPlan:
 
 
 COMPUTING_LANES = (draw_python_job, draw_program)
+SLACK_LANES = (partial(draw_python_job, stretch=SLACK_STRETCH), draw_program)

@@ -27,6 +27,7 @@ from tests.campaign.sharing import (
     AIMED_AT_SHARING,
     CoreStorm,
     SharingClients,
+    SlackClients,
     sharing_counts,
     with_sharing_jobs,
 )
@@ -61,6 +62,7 @@ def campaign(
     gap_s: float = GAP_S,
     large: bool = False,
     sharing: bool = False,
+    slack: bool = False,
     outages_s: Sequence[float] = (),
     tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
@@ -74,7 +76,8 @@ def campaign(
             clients_class = SavedWorkClients
             draw_next = with_ported_jobs(draw_next, cluster.history.with_name("inputs"), large=large)
             if sharing:
-                clients_class, storm_class, draw_next = SharingClients, CoreStorm, with_sharing_jobs(draw_next)
+                clients_class = SlackClients if slack else SharingClients
+                storm_class, draw_next = CoreStorm, with_sharing_jobs(draw_next, slack)
         load = clients_class(client, history, seed, jobs, iterations, with_programs(draw_next))
         storm = storm_class(
             injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s

@@ -19,7 +19,7 @@ from ebbtide.cluster import Service
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
-from tests.campaign.computing import COMPUTING_LANES, NAME_PREFIX
+from tests.campaign.computing import COMPUTING_LANES, NAME_PREFIX, SLACK_LANES
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.jobs import ComputingChurn, SerialChurn
 from tests.campaign.saved_work import SavedWorkClients
@@ -40,7 +40,7 @@ ON_FLOATING = {
     "kill_floating": ("floating", "kill_worker"),
     "freeze_floating": ("floating", "pause_machine"),
 }
-# Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
+# For `--slack`. Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
 # With so much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
 SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
@@ -49,14 +49,15 @@ OVERTIME = 2  # the storm goes on until each of `sharing_counts` has been seen, 
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
-def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
-    """Makes most of the jobs `SerialChurn` jobs. Those with default limits begin to share late, or soon stop."""
+def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
+    """Makes most of the jobs `SerialChurn` jobs."""
 
     def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
         if draw.random() < 0.3:
             return others(draw, iterations)
-        length, limits = draw.randint(iterations // 4, iterations // 2), SLACK_LIMITS if draw.random() < 0.7 else {}
+        length = draw.randint(iterations // 4, iterations // 2)
         params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
+        limits = SLACK_LIMITS if slack and draw.random() < 0.7 else {}
         return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
 
     return draw_plan
@@ -106,6 +107,10 @@ class SharingClients(SavedWorkClients):
         lines = [line for name, text in files.items() if name.startswith("trace") for line in text.splitlines()]
         due = [f"{block} {step}" for block in range(BLOCKS) for step in range(expected.iterations)]
         return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
+
+
+class SlackClients(SharingClients):
+    extra_lanes = SLACK_LANES
 
 
 class CoreStorm(Storm):
@@ -222,7 +227,7 @@ def sharing_counts(injector: Injector) -> dict[str, int]:
     computing = {event["job"] for event in recorded("injector", "computes")}
 
     def on_shared_cores(kind: str) -> list[dict]:
-        """The computing jobs float, so they must not stand in for those that take turns on cores."""
+        """The computing jobs have easier limits, so they must not stand in for the others."""
         return [one for one in recorded("controller", kind) if one["claim"] is not None and one["job"] not in computing]
 
     shared, claims = on_shared_cores("assignment"), on_shared_cores("claim")

@@ -85,9 +85,12 @@ def test_a_stopped_cluster_moves_off_its_fixed_ports_with_all_its_data(start_clu
     assert plan_of(cluster)["etcd"][0]["client_port"] == config.first_port + STORE_PORT_OFFSET
 
 
-def test_a_move_that_would_give_one_member_anothers_port_changes_nothing(tmp_path):
+@pytest.mark.parametrize("never_started_at", [22_000, 23_000])
+def test_a_move_that_would_give_one_member_anothers_port_changes_nothing(tmp_path, never_started_at):
     cluster = configure(ClusterConfig(str(tmp_path / "cluster"), replicated=True, first_port=22_000))
+    configure(structs.replace(cluster.config, first_port=never_started_at))
     before = plan_of(cluster), (cluster.directory / "deployment.json").read_bytes()
     with pytest.raises(ClusterError, match="move `first_port` further"):
         configure(structs.replace(cluster.config, first_port=22_006))
     assert (plan_of(cluster), (cluster.directory / "deployment.json").read_bytes()) == before
+    configure(cluster.config)  # the way back is open

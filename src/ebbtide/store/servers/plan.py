@@ -74,6 +74,7 @@ class _Plan(Struct, frozen=True):
     garage: list[Peer]
     blobs: S3Spec
     identity: Identity
+    former_ports: list[list[int]] = []  # before each change of the first port; etcd may never have run since
 
 
 def plan_stores(
@@ -158,6 +159,7 @@ def replace_ports(directory: Path, taken: Collection[int], first_port: int | Non
     # The plan goes first, and members follow it even if nothing is taken now, so an interrupted call is made good.
     plan = structs.replace(plan, etcd=moved(plan.etcd), garage=moved(plan.garage))
     if new:
+        plan = structs.replace(plan, former_ports=plan.former_ports + [planned_ports(directory)] * bool(first_port))
         blobs = structs.replace(plan.blobs, endpoints=[peer.client_url for peer in plan.garage])
         disk.replace(directory / _PLAN, msgspec.json.encode(structs.replace(plan, blobs=blobs)))
     for peers, kind in (plan.etcd, EtcdSettings), (plan.garage, GarageSettings):
@@ -172,11 +174,12 @@ def _new_ports(plan: _Plan, planned: list[int], taken: Collection[int], first_po
         return dict(zip(taken, itertools.count(_free_ports(len(plan.garage), planned)))) if taken else {}
     hosts = [peer.host for peer in plan.garage]
     peers = _peers("etcd", hosts[:MEMBERS], first_port) + _peers("garage", hosts, first_port)
-    pairs = zip(planned, (port for peer in peers for port in peer.ports), strict=True)
-    new = {old: port for old, port in pairs if old != port}
-    if common := new.keys() & new.values():  # a member would take another's messages, until etcd has recorded the move
-        raise ValueError(f"the stores' old and new ports would both include {min(common)}; move `first_port` further")
-    return new
+    wanted = [port for peer in peers for port in peer.ports]
+    for before in (planned, *plan.former_ports) if wanted != planned else ():
+        # A member would be sent another's messages, until etcd has recorded the move.
+        if common := {old for old, port in zip(before, wanted, strict=False) if old != port} & {*wanted}:
+            raise ValueError(f"the port {min(common)} has had another use in the stores; move `first_port` further")
+    return {old: port for old, port in zip(planned, wanted, strict=True) if old != port}
 
 
 def _read_plan(directory: Path) -> _Plan:
@@ -264,7 +267,7 @@ def _add_nodes(directory: Path, plan: _Plan, hosts: Sequence[str], first_port: i
     for member in members:  # an authority issues the same bytes each time
         _write_settings(directory, structs.replace(member, identity=authority.issue(member.me.name, [member.me.host])))
     blobs = structs.replace(plan.blobs, endpoints=[peer.client_url for peer in garage], ca_pem=authority.ca_pem)
-    return _Plan(1, plan.etcd, garage, blobs, authority.issue(CONTROLLER))
+    return _Plan(1, plan.etcd, garage, blobs, authority.issue(CONTROLLER), plan.former_ports)
 
 
 def check_hosts(hosts: Sequence[str], first_port: int | None) -> None:
