@@ -178,3 +178,16 @@ and clients read unfinished programs. No answer that was checked was wrong. A ru
 | 9307 | `--sharing` | 14b850f | 318 | 17 | 26 GiB | **ended** for want of disk, near its last fault. It **had missed** 2 checks of coverage: `freeze_floating`, and a fault on a Python job's floating ranks. Nine jobs shared cores. |
 | 9308 | | 38789f6 | 323 | 29 | 21 GiB | clean, on 116,720 facts |
 | 9309 | `--sharing` | dc50cfe | 322 | 25 | 20 GiB | **failed** 2 checks of coverage: `kill_agent`, and no holder lost its core. The audit held on 119,195 facts. Ten jobs shared cores. |
+
+## With overtime for shared cores
+
+Each had `--faults 300` and a seed that was used once, on a host with about three runnable threads to a core. No answer that was checked was wrong.
+
+| seed | options | code | cores | faults | jobs checked | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9310 | `--large` | 637d5ffb | 16 | 325 | 23 | clean, on 99,477 facts. It filled 51 GiB. |
+| 9311 | | 2c1f0897 | 6, beside tests | 332 | 18 | **failed** 1 check of coverage: 126 faults struck in mid-handoff, and 128 were needed. The audit held on 90,952 facts. |
+| 9312 | | just before a93f50cb | 12 | 329 | 22 | clean, on 99,617 facts |
+| 9313 | `--sharing`, most jobs with slack | a93f50cb | 12 | 0 | 0 | **ended** after about 7 s with no message, while its cluster ran on. We did not find why. |
+| 9314 | the same | a93f50cb | 12 | 601 | 22 | **failed** 1 check of coverage: the computing Python job never shared. The audit held on 164,748 facts. |
+| 9315 | `--sharing --slack` | just before 4341a3aa | 12 | 337 | 38 | **failed:** only 116 faults struck in mid-handoff, and seven machines leaked for 252 to 283 s. For 220 s of the run no process wrote any event and the campaign's monotonic clock stood still, so the host seems to have been suspended. Every fault on shared cores struck. |

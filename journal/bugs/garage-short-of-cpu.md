@@ -21,6 +21,8 @@ A node that catches up polled the admin API some 15 times a second. Each of thos
 **Still open.** Jobs do not take turns, so all of a large batch's first saves end late. Each job still reads its libraries and their parity once, since only that finds damage which keeps their size.
 Memory is not bounded for slow senders, and the launcher keeps about 1 MiB of each upload that waits. The 485 machines have not been run again.
 
+**Rejected, by reasoning.** The leader could grant turns at first saves. But each round of turns takes a report, so on a store that keeps up, the last of a large batch would save long after the promised 10 s.
+
 **Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, `tests/store/test_mapped_files.py::test_jobs_that_first_save_together_store_their_libraries_once_and_read_none`,
 `tests/store/test_garage_under_load.py` and `tests/store/test_repeated_saves.py::test_a_job_reads_the_stored_libraries_only_once`.
 `tests/known_issues/test_stores.py` counts the two loads that are known to remain: all of 64 jobs upload their first images at once, and ten jobs read 20 MiB for a library of 1 MiB.
