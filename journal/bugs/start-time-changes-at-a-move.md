@@ -13,6 +13,9 @@ Now reads of that descriptor and its duplicates stop, and one from the start wri
 Reading the real file and correcting the result was rejected, since a read can end within the field.
 
 **Cost.** After a move every `open` stops at the tracer. That is new only for a Python job in a shared directory. Reading a restored process's `stat` takes 520 to 760 µs, against 400 to 410.
-A filter cannot be taken back, so any later read of that descriptor's number takes 50 to 57 µs, against under 1, until the next move (three runs each).
+That is from before the copies were renumbered (three runs each).
+
+**A second regression.** A filter cannot be taken back, so reads of the next file with that descriptor's number stopped too. Another tester's `fread` of 400 MB took 4.9 s, against 0.17.
+A copy now gets a descriptor from 768 on. Only a number to which the program duplicates it stays slow, at about 50 µs a read until the next move.
 
 **Test.** `tests/programs/test_start_time.py`, `test_old_and_new_processes_keep_their_start_times` and `test_a_stat_file_that_is_kept_open_after_a_move_shows_new_figures`.

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from ebbtide.base import linux
-from ebbtide.snapshot import head, known_files, rank, sources, timers, tracer
+from ebbtide.snapshot import head, known_files, proc_copies, rank, sources, timers, tracer
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
 from ebbtide.snapshot.ptrace import Task
@@ -327,3 +327,17 @@ async def test_only_one_save_waits_for_a_file_in_proc_that_stays_open(monkeypatc
             with pytest.raises(Unsavable, match="statm"):
                 async with asyncio.timeout(30):
                     await run.save()
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_look_at_proc_after_a_move_does_not_make_reads_of_the_next_file_stop(mode, monkeypatch):
+    uses, on_use = [], proc_copies.on_use
+    monkeypatch.setattr(proc_copies, "on_use", lambda *arguments: uses.append(on_use(*arguments)))
+    after = """
+with open("/proc/self/stat") as stat:
+    print(int(stat.read().split()[0]) == os.getpid(), os.get_inheritable(stat.fileno()))
+zeros = os.open("/dev/zero", 0)
+for _ in range(100): os.read(zeros, 1)
+"""
+    assert await printed("", after, uses.clear, mode=mode) == "True False"
+    assert 0 < len(uses) < 100

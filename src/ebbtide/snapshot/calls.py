@@ -69,7 +69,7 @@ def filter_for(tree: Tree) -> bytes:
         stops += [
             cpu_time.stops(tree),
             processors.stops(tree),
-            proc_copies.USES if tree.holds_proc_copies else {},
+            proc_copies.stops(tree.proc_copies),
             dict.fromkeys([*remapping.CALLS, *proc_copies.OPENS, *tree.restored_stops], ALWAYS),
         ]
     if tree.setup.before_process_end:

@@ -9,10 +9,12 @@ import fcntl
 import os
 import re
 import tempfile
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
 from ebbtide.snapshot import plain_ids, procfs, seccomp, start_times
+from ebbtide.snapshot.head import Head, Nameless, RegularFile
 from ebbtide.snapshot.path_calls import NamedPath
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When
@@ -26,7 +28,9 @@ USES: dict[str, When] = {
     "fcntl": [[Test(1, [fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC])]],
 }
 _NAME = re.compile(r".*/(:proc:[:\w]+)\.\w+ \(deleted\)")
-_MOST_DESCRIPTORS = 32  # that get a filter each, since the kernel limits the length of a process's filters
+# A filter stays for good. So a copy gets one of these descriptors, which the process's later files are unlikely to get.
+_HIGH = range(768, 1024)
+_MOST_DESCRIPTORS = 16  # that get a filter each, since the kernel limits the length of a process's filters
 
 
 def on_open(tree: Tree, task: Task, registers: Registers, path: NamedPath) -> None:
@@ -49,7 +53,7 @@ def to_open(tree: Tree, task: Task, host: str) -> str | None:
         return None
     with tempfile.NamedTemporaryFile(prefix=path.replace("/", ":") + ".", dir=tree.view.home, delete=False) as copy:
         copy.write(text)
-    task.if_it_succeeds(partial(_stop_uses, task))
+    task.at_return.append(partial(_renumber, task))
     task.at_return.append(lambda _: os.unlink(copy.name))
     return copy.name
 
@@ -74,10 +78,36 @@ def on_use(tree: Tree, task: Task, name: str, registers: Registers) -> None:
         copy.truncate(copy.write(text))
 
 
+def stops(descriptors: Collection[int]) -> dict[str, When]:
+    tests = [
+        [Test(0, [_HIGH.start], 2**32 - len(_HIGH))]
+        if each in _HIGH
+        else [Test(0, [each])] * (each < _MOST_DESCRIPTORS)
+        for each in sorted({_HIGH.start if each in _HIGH else min(each, _MOST_DESCRIPTORS) for each in descriptors})
+    ]
+    return {name: [[*only, *others] for only in tests] for name, (others,) in USES.items() if tests}
+
+
+def held_in(head: Head) -> set[int]:
+    copies = [Nameless(index) for index, file in enumerate(head.nameless) if file.label]
+    held = ((each.number, head.open_files[each.file].state) for one in head.processes for each in one.descriptors)
+    return {number for number, state in held if isinstance(state, RegularFile) and state.source in copies}
+
+
+def _renumber(task: Task, after: Registers) -> None:
+    """But not a standard stream, which a program may have closed in order to get that number."""
+    if (low := after.result) > 2:
+        with suppress(OSError), task.borrowed_at(after):  # its limit is lower
+            closes = procfs.position_and_flags(task.tid, low)[1] & os.O_CLOEXEC
+            after.result = task.call("fcntl", low, fcntl.F_DUPFD_CLOEXEC if closes else fcntl.F_DUPFD, _HIGH.start)
+            task.call("close", low)
+    if after.result >= 0:
+        _stop_uses(task, after.result)
+
+
 def _stop_uses(task: Task, descriptor: int) -> None:
-    only = [Test(0, [descriptor])] * (descriptor < _MOST_DESCRIPTORS)
     with suppress(OSError):  # it has a filter of its own, or no room for the stub
-        seccomp.stop_once_thawed(task, {name: [[*only, *tests]] for name, (tests,) in USES.items()})
+        seccomp.stop_once_thawed(task, stops([descriptor]))
 
 
 def _text(tree: Tree, task: Task, path: str) -> bytes | None:

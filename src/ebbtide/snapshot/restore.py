@@ -24,6 +24,7 @@ from ebbtide.snapshot import (
     own_kills,
     plain_ids,
     printing,
+    proc_copies,
     procfs,
     restorable,
     sockets,
@@ -135,7 +136,7 @@ def _recall(tree: Tree, head: Head, stand_ins: Mapping[Stored, str]) -> None:
     tree.marks_its_readings = head.marks_its_readings
     if any(lost_programs.source(process, stand_ins) for process in head.processes):
         tree.restored_stops.append("execve")
-    tree.holds_proc_copies = any(file.label for file in head.nameless)
+    tree.proc_copies = proc_copies.held_in(head)
     tree.tick_offset = head.ticks - syscall("times")
     masks = (file.state.mask for file in head.open_files if isinstance(file.state, SignalFd))
     if any(tree.plain or mask & own_kills.ENDING_MASK for mask in masks):

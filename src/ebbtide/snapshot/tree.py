@@ -96,7 +96,7 @@ class Tree:
         self.restored = False
         self.offsets = Offsets()
         self.restored_stops: list[str] = []  # calls that must stop because of what its image held
-        self.holds_proc_copies = False  # in its image
+        self.proc_copies: set[int] = set()  # the descriptors of those in its image
         self.marks_its_readings = True  # see `cpu_time`
         self.limit_watch: threading.Timer | None = None  # see `processors`
         self.kept_open = ExitStack()  # until the rank has gone
