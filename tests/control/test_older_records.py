@@ -3,12 +3,15 @@
 import asyncio
 import math
 import shutil
+import subprocess
+import time
 
 import pytest
 
 from ebbtide.control.core.controller import Controller
 from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import serving
 
 
@@ -27,7 +30,7 @@ async def test_only_those_are_warned_of_and_keep_jobs_from_giving_up_checkpoints
         return any("are older" in one for one in warnings) or (arrivals and arrivals[-1] < math.inf)
 
     arrivals, warnings = [], []
-    monkeypatch.setattr(Controller, "store_arrived", lambda _, at, has_twin: arrivals.append(at))
+    monkeypatch.setattr(Controller, "store_arrived", lambda _, at, *more: arrivals.append(at))
     async with serving(tmp_path) as rig:
         for count in 1, 2:
             await until(has_counted)
@@ -42,3 +45,15 @@ async def test_only_those_are_warned_of_and_keep_jobs_from_giving_up_checkpoints
             await rig.start(rig.leader, leading=True)
         await until(has_judged)
         assert any("are older" in one for one in warnings) == (restored == ["records"]) == (min(arrivals) == math.inf)
+
+
+def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
+    marks.mark_regardless(spec := DirectorySpec(str(tmp_path / "store")), "test")
+    mark, made_at = tmp_path / "store/owners/test", marks.copied_at(spec, "test")
+    keeps_births = subprocess.check_output(["stat", "-c", "%W", mark]).strip() != b"0"
+    time.sleep(0.05)
+    subprocess.run(
+        "cp -al store linked && chmod -R u+w store && cp -a store copy", shell=True, cwd=tmp_path, check=True
+    )
+    assert (marks.copied_at(spec, "test") == made_at) == keeps_births
+    assert marks.copied_at(DirectorySpec(str(tmp_path / "copy")), "test") > made_at

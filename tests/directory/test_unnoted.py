@@ -14,6 +14,8 @@ USES = {
     "append": lambda rank, path: rank.append(path, b"1"),
     "update": lambda rank, path: rank.write(path, b"1", os.O_RDWR),
     "rewrite": lambda rank, path: rank.write(path, rank.read(path) + b"1"),
+    "remove": lambda rank, path: (rank.read(path), rank.remove(path)),
+    "rename": lambda rank, path: (rank.read(path), rank.rename(path, f"{path}.bak")),
     "replace": lambda rank, path: (rank.write(f"{path}.new", rank.read(path)), rank.rename(f"{path}.new", path)),
 }
 

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from ebbtide.directory.errors import CannotKeepFiles
-from ebbtide.snapshot.file_events import FileEvent, Read, Rename, Write
+from ebbtide.snapshot.file_events import FileEvent, Read, Remove, Rename, Write
 
 
 class Unnoted:
@@ -31,7 +31,10 @@ class Unnoted:
                 self._read.add(path)
             case Write(path, _, start, end, unlinked=False) if start < end:
                 self._before_change(path, is_anew=event.cuts and not start)
-            case Rename(_, path):
+            case Rename(old, new):
+                self._before_change(old, is_anew=True)
+                self._before_change(new, is_anew=True)
+            case Remove(path):
                 self._before_change(path, is_anew=True)
 
     def _before_change(self, path: str, is_anew: bool) -> None:

@@ -53,6 +53,7 @@ class Store(Struct):
     """What is known of the checkpoint store itself. All jobs share this."""
 
     arrived_at: float = 0.0  # see `Controller.store_arrived`
+    copied_at: float = 0.0  # the same, or earlier if its files have only been given other attributes since
     has_twin: bool = False  # it may be a copy of a folder which some hosts still have in its place
 
 

@@ -94,8 +94,9 @@ class Ownership:
                     await asyncio.to_thread(marks.mark_if_ours, spec, name, _named_objects(core))
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
-                marked_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
+                marked_at = copied_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
                 if isinstance(spec, DirectorySpec):  # a file system's snapshot keeps all but the device
+                    copied_at = await asyncio.to_thread(marks.copied_at, spec, name)
                     status = await asyncio.to_thread(os.stat, spec.path)
                     folder = f"{status.st_dev} {status.st_ino} {marked_at}"
                     if knows_its_jobs and not (self._owner.marked or self._owner.earlier):
@@ -105,7 +106,8 @@ class Ownership:
                     is_outdated = not await self._count_term(leadership, regardless=not knows_its_jobs)
                     self._health.warn("age", _OUTDATED if is_outdated else None)
                 if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
-                    core.store_arrived(0.0 if marked_at == self._owner.accepted_mark_at else marked_at, has_twin)
+                    arrived_at = 0.0 if marked_at == self._owner.accepted_mark_at else marked_at
+                    core.store_arrived(arrived_at, has_twin, copied_at)
                 if not self._owner.marked:
                     if self._owner.earlier == ("",):
                         root = core.archiver.record.root if knows_its_jobs else None

@@ -140,7 +140,7 @@ def inherit_unnoted(job: Job, source: Job) -> None:
     for span in source.tasks.record.unnoted:
         job.tasks.add_unnoted(*span)
     if (record.saved_at or not record.checkpoints) and not source.work.is_final:
-        job.tasks.add_unnoted(record.saved_at or source.submitted.submitted_at, job.context.store.arrived_at)
+        job.tasks.add_unnoted(record.saved_at or source.submitted.submitted_at, job.context.store.copied_at)
 
 
 def save_copy(job: Job, now: float, holder: str) -> None:
