@@ -13,7 +13,7 @@ We first took the mark's `ctime`. A tester (a model) showed that `chown -R` or a
 
 **Cost.** The links' version rose to 9. A move of the store looks like a restore, so a job then also stops over a file that others changed between its last save and the move. The reads of such a job are traced from then on.
 
-**Still open.** A restore that keeps the mark's time, as by a file system's snapshot, Garage's disks, `rsync` over the old folder or a rename of the backup, gives no span, or too short a one. Nor is a file noticed that has been removed or emptied, that was changed again after the restore,
-or that one worker reads and another replaces. A mark on each outside file, in an extended attribute, would need no clock. It was not built, since it would stay on users' files and NFSv3 has none.
+**Still open.** A restore that keeps the mark's time, as by a file system's snapshot, Garage's disks, `rsync` over the old folder or a rename of the backup, gives no span, or too short a one. Nor is a file noticed that has been removed or emptied, or that was changed again after the restore.
+A mark on each outside file, in an extended attribute, would need no clock. It was not built, since it would stay on users' files and NFSv3 has none.
 
 **Test.** `tests/directory/test_unnoted.py`, and the last test of `tests/control/test_copied_store.py`; for the rest, `tests/known_issues/test_files.py`.

@@ -38,6 +38,12 @@ def test_it_stops_by_name_until_the_file_is_touched(use, mode, tmp_path):
     USES[use](job.ranks[0], total)
 
 
+def test_it_stops_if_one_worker_has_read_the_file_and_another_replaces_it(tmp_path):
+    job, total = Job(tmp_path, unnoted=((100, 200),)), changed_at(tmp_path / "total", 150)
+    with pytest.raises(CannotKeepFiles, match="total"):
+        job.ranks[1].write(total, job.ranks[0].read(total) + b"1")
+
+
 def test_it_may_read_such_a_file_or_write_it_anew_and_may_use_all_others(tmp_path):
     rank = Job(tmp_path, unnoted=((100, 200),)).ranks[0]
     rank.read(changed_at(tmp_path / "input", 150))

@@ -112,7 +112,8 @@ class JobDirectory:
         self._start = os.path.normpath(site.shipped_at / site.start)
         self._lock = threading.Lock()  # over all that the tracer's threads use
         self._journals_lock = threading.Lock()  # held by blocking calls that must not run at once
-        self.first_makers, self._unnoted = FirstMakers(), Unnoted(site.unnoted)
+        self.first_makers = FirstMakers()
+        self._unnoted = Unnoted(site.unnoted, self.first_makers)
         self._notices = Notices(blobs, site.job, site.attempt, site.lease_s, site.code_key)
         self._elsewhere: Elsewhere | None = None
         self._common: Journal | None = None  # that of the shared tree

@@ -10,15 +10,19 @@ from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.snapshot.file_events import FileEvent, Read, Remove, Rename, Write
+
+_READ = b"\0read"  # no name begins so
 
 
 class Unnoted:
     """One worker's part. Its calls block."""
 
-    def __init__(self, spans: Sequence[tuple[float, float]]) -> None:
+    def __init__(self, spans: Sequence[tuple[float, float]], first_makers: FirstMakers) -> None:
         self.spans = spans
-        self._read: set[str] = set()
+        self._readers = first_makers  # so that all the job's workers know which of these files have been read
+        self._told: set[str] = set()
         self._cleared: set[str] = set()
 
     def clear(self, paths: Iterable[bytes]) -> None:
@@ -27,8 +31,9 @@ class Unnoted:
 
     def before(self, event: FileEvent) -> None:
         match event:
-            case Read(path, opened=True) if self._is_in_doubt(path):
-                self._read.add(path)
+            case Read(path, opened=True) if path not in self._told and self._is_in_doubt(path):
+                self._readers.of(_READ + os.fsencode(path), Maker(0, 0))
+                self._told.add(path)
             case Write(path, _, start, end, unlinked=False) if start < end:
                 self._before_change(path, is_anew=event.cuts and not start)
             case Rename(old, new):
@@ -38,7 +43,7 @@ class Unnoted:
                 self._before_change(path, is_anew=True)
 
     def _before_change(self, path: str, is_anew: bool) -> None:
-        if (path in self._read or not is_anew) and self._is_in_doubt(path):
+        if self._is_in_doubt(path) and (not is_anew or self._readers.of(_READ + os.fsencode(path))):
             raise CannotKeepFiles(
                 f"{path!r} was changed before the cluster was restored or upgraded, perhaps by work that the job "
                 "now does again. Put that file back, or `touch` it if it is right, and resume the job"
