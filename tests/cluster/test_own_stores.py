@@ -71,6 +71,11 @@ def accepting_loss(cluster):
             controller.terminate()
 
 
+def remove_what_was_moved_aside(cluster):
+    for folder in cluster.directory.parent.glob(f"{cluster.directory.name}.old.*"):
+        shutil.rmtree(folder)
+
+
 def follow_manual(heading, cluster, backup):
     listing = re.search(rf"{heading}.*?```sh\n(.*?)```", MANUAL.read_text(), re.S)[1]
     script = listing.replace("/var/lib/ebbtide", str(cluster.directory)).replace("/backup", str(backup))
@@ -97,7 +102,7 @@ def test_the_manuals_backup_restores_deleted_and_suspended_jobs(replicated, star
         client.wait(running, 60)
     assert digests(cluster) == expected and first in expected
     cluster.down(erase=True)
-    shutil.rmtree(cluster.directory.with_suffix(".old"))
+    remove_what_was_moved_aside(cluster)
 
 
 @pytest.mark.parametrize("replicated", [False, True])
@@ -112,12 +117,13 @@ def test_the_manuals_backup_takes_data_behind_a_link_or_on_another_volume(replic
     if not replicated:
         (cluster.directory / "records").symlink_to((cluster.directory / "records").rename(volume / "records"))
     follow_manual("To back up", cluster, tmp_path)
-    with cluster.client() as client:
-        client.delete(first[0])
-    follow_manual("To restore", cluster, tmp_path)
-    assert digests(cluster) == [first]
+    for _ in range(1 if replicated else 2):  # the second finds what the first has moved aside
+        with cluster.client() as client:
+            client.delete(first[0])
+        follow_manual("To restore", cluster, tmp_path)
+        assert digests(cluster) == [first]
     cluster.down(erase=True)
-    shutil.rmtree(cluster.directory.with_suffix(".old"))
+    remove_what_was_moved_aside(cluster)
 
 
 def test_stores_that_are_not_there_yet_are_waited_for(cluster, tmp_path):
