@@ -7,6 +7,7 @@ import pytest
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
+from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
@@ -37,6 +38,11 @@ def test_a_job_whose_messages_cost_a_quarter_more_than_under_mpi_ends_within_its
     solver = Solver(overhead_s=lambda size: 0.3 * size / 32, serial_s=0.6, work_s=lambda _: 19.2)
     Steered(solver).run(600)
     assert solver.now <= solver.limits.stretch * solver.fixed_s
+
+
+@pytest.mark.xfail(reason="a job that more workers should speed up tries sharing before it has slack", strict=True)
+def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_first_shared_cores_are_slow():
+    assert worst_stretch_where_fixed_is_on_time(True, 0.04, 0.4) <= 1.10
 
 
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)
