@@ -35,3 +35,15 @@ A Python job that has switched to shared mode now has its reads traced, so that 
 | a new missing name | 569, 597, 708 | 1102, 972, 1068 | 184, 196, 186 | 184, 186, 194 |
 | new file | 1167, 1130, 1141 | 1364, 1312, 1429 | 1338, 1387, 1368 | 1468, 1511, 1530 |
 | write 8 MiB and rename it | 4433, 4020, 4171 | 8979, 4104, 4347 | 5340, 5066, 5112 | 5494, 6799, 5516 |
+
+**Noticing a cleaner below a renamed folder, and counting every timeout:** runs alternating between 637d5ffb and f5bd3e70 on 32 idle cores. Files are from the last of a run's three jobs, and messages from `python -m benchmarks.messages --runs 1`.
+
+| | before | after |
+| --- | --- | --- |
+| new file, private | 1377, 1771, 1367 | 1481, 1451, 1488 |
+| remove, private | 550, 587, 449 | 545, 535, 681 |
+| new file, shared | 1511, 1490, 1557 | 1813, 1675, 1592 |
+| remove, shared | 420, 418, 422 | 648, 514, 505 |
+| append, shared | 187, 189, 187 | 191, 241, 190 |
+| MPICH, 8 bytes | 0.37, 0.74, 0.86 | 0.61, 0.52, 0.57 |
+| allreduce of 4 ranks | 2.5, 3.1, 3.1 | 3.0, 3.3, 2.8 |

@@ -12,5 +12,6 @@ The rest was idle: one job stood at its barrier, while only one worker of the ot
 The claims add up to all the cores, so all of that comes out of the job with more slack. This is a replay's way of sharing cores, by turns.
 
 **No fix was tried.** Sharing the loss would take it from the urgent job's claim. Leaving a tenth of each machine unclaimed is left to try.
+A job that the shortfall would make late [now goes back to whole cores in time](sharing-makes-a-job-late.md).
 
 **Test.** `tests/known_issues/test_claims.py`. It demands the whole claim, since 0.7 passes or fails with the host's load.
