@@ -25,5 +25,6 @@ A program that reads such a file, even with `grep -r`, or appends to it, now nee
 **What the fix broke.** An independent tester (a model) found that a withheld file's size read as 1, and that changing its mode or time, or replacing it, failed the job.
 The link now holds the size and mode, and only a call that needs the contents stops the rank (`snapshot/withheld.py`). A new mode, time or version comes back.
 The replaced secret is kept as `.NAME.JOB`, since the job may have moved its folder first, and has had no copy to move.
+Another tester found that a path below such a file, as in `[ -f .env/bin/activate ]`, counted as the file itself. It is now missing.
 
 **Tests.** `tests/programs/test_shipping.py`, `tests/programs/test_run.py` and `tests/job/test_first_build.py`.

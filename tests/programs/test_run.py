@@ -304,7 +304,8 @@ def test_a_program_that_opens_a_secret_which_stayed_behind_is_stopped(start, cas
 def test_a_program_that_only_lists_a_secret_runs(start, case):
     (case / ".env").write_text("PASSWORD=secret\n")
     before = contents(case)
-    err = (process := start("ls -laL; du; find .")).communicate(timeout=PATIENCE_S)[1]
+    script = "ls -laL; du; find .; [ ! -f .env/bin/activate ] || exit 9; ! cat .env/a"
+    err = (process := start(script)).communicate(timeout=PATIENCE_S)[1]
     assert (process.returncode, contents(case)) == (0, before) and b"secrets" in err
 
 

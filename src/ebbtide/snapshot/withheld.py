@@ -37,6 +37,8 @@ def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path:
     link = path.links[-1] if is_followed else _link_of(tree, path.host) or path.host
     if not (secret := is_within(link, tree.view.job_folder) and at(link)) or name.startswith("unlink"):
         return
+    if is_followed and tree.view.inside(path.host) != os.path.normpath(os.readlink(link)):
+        return  # the path goes on below the file, so the kernel finds nothing
     opens = (flags := open_flags(name, arguments)) is not None and not flags & (os.O_PATH | os.O_DIRECTORY | os.O_EXCL)
     if name.startswith(_NEED_CONTENTS) or (opens and not (flags or 0) & (os.O_WRONLY | os.O_TRUNC)):
         raise CannotGoOn(secret.on_need())
