@@ -4,12 +4,14 @@ import random
 import threading
 import time
 from contextlib import suppress
+from types import SimpleNamespace
 
 import pytest
 
 from ebbtide.control import store_io
 from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Unneeded
-from ebbtide.store import directory
+from ebbtide.runtime.store_io import _Upload
+from ebbtide.store import directory, mapped_files
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft
@@ -299,3 +301,18 @@ def test_a_pack_that_cannot_be_read_keeps_no_job_from_saving(blobs, libraries, s
     path.symlink_to(path.name)
     blobs.sizes = lambda prefix: dict.fromkeys(blobs.keys(prefix), 1)  # a bad sector does not hide a file's size
     assert contents(blobs, store_for_all_jobs(blobs, "second", libraries)) == expected
+
+
+def test_an_upload_does_not_wait_to_mend_a_pack_that_cannot_be_written(blobs, libraries, monkeypatch):
+    def put(key, parts, plain=blobs.put):
+        if key == spoiled:
+            raise BlobsError("Input/output error")
+        plain(key, parts)
+
+    save(blobs, "first", libraries)
+    (spoiled,) = streams(blobs)
+    blobs.delete([spoiled])
+    monkeypatch.setattr(blobs, "put", put)
+    network = SimpleNamespace(call_store=lambda call: call())
+    upload = _Upload(lambda: blobs, network, on_trouble=lambda cause: pytest.fail(f"it waits: {cause}"))
+    assert all(contents(blobs, mapped_files.store_for_all_jobs(upload, "second", libraries)))

@@ -102,6 +102,11 @@ class _Upload:
     def __getattr__(self, name: str) -> Any:
         return getattr(self._blobs(), name)
 
+    @property
+    def unrepeated(self) -> Blobs:
+        """For writes that the upload can do without."""
+        return self._blobs()
+
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         def put() -> None:
             try:

@@ -138,7 +138,8 @@ def _join(blobs: Blobs, job: str, pack: str, is_new: bool) -> Span | None:
     if not holds(blobs, pack + _OPEN):
         return None
     with suppress(DamagedError):
-        span, scrub = read_document(blobs, pack + _INDEX, Span), Scrub(blobs)
+        # An upload repeats a failed write for ever, and an unreadable object may never be replaced.
+        span, scrub = read_document(blobs, pack + _INDEX, Span), Scrub(getattr(blobs, "unrepeated", blobs))
         scrub.streams([] if is_new else [span])
         scrub.finish()
         if not scrub.losses:
