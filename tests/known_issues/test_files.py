@@ -16,6 +16,7 @@ from ebbtide.store.blobs import StoreFullError
 from tests.directory.rig import Job
 from tests.directory.second_writer import FOREIGN, write
 from tests.directory.test_closed_files import kept_in_the_directory
+from tests.directory.test_elsewhere import store_into_a_map
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_names_and_ids import LUSTRE, PRELUDE, UNTIL_THE_GATE_OPENS
@@ -142,3 +143,11 @@ def test_a_file_of_mode_200_is_saved_on_a_host_with_no_user_namespaces():
     with tempfile.TemporaryDirectory(dir="/tmp") as folder:
         os.chmod(folder, 0o777)
         assert HOSTS["user_in_docker"].run(keeps_a_closed_file, folder)
+
+
+@known("nothing shows who has stored into a map")
+def test_a_rollback_undoes_the_stores_into_a_mapped_outside_file(tmp_path):
+    (table := tmp_path / "table").write_bytes(old := b"o" * 4096)
+    store_into_a_map(job := Job(tmp_path), table, 0)
+    job.restart()
+    assert table.read_bytes() == old

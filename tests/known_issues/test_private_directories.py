@@ -28,3 +28,12 @@ def test_a_rank_needs_a_file_that_another_has_written_through_a_new_link(tmp_pat
     job.ranks[0].link("field", "alias")
     job.ranks[0].overwrite("alias", b"new")
     assert job.ranks[1].read("field") == b"new" or job.clash()
+
+
+@pytest.mark.xfail(reason="a program's notes do not count its messages", strict=True, raises=AssertionError)
+def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path):
+    job = Job(tmp_path, "private", has_steps=False)
+    for rank, calls in job.ranks.items():
+        calls.write("scratch", b"%d" % rank)
+        calls.read("scratch")
+    assert job.clash() is None

@@ -152,7 +152,7 @@ def _serve(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if name == "getdents64" and listings.answer(tree, task, registers):
         return None
     if len(paths) == 2:
-        tree.identities.note_new_name(paths[0].host, paths[1].host)
+        tree.identities.note_new_name(paths[0].host, paths[1].host, tree.is_alone_in_a_call(task))
     elif name in _STATS:
         tree.identities.note(paths[0].host if paths else tree.view.resolve(task, as_int(arguments[0]), "", False)[0])
     if name == "linkat" and tree.restored and paths[0].host.startswith("/proc/"):

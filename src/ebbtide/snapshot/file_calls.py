@@ -49,6 +49,7 @@ _DESCRIPTORS = dict.fromkeys(_FIRST_IS_A_DESCRIPTOR.split(), 0) | {"splice": 2, 
 _SOURCES = {"copy_file_range": 0, "sendfile": 1}  # which argument is read from; the next points to its offset
 _NAMING = "mkdir", "mknod", "symlink", "link", "rename", "bind", "unlink", "rmdir"  # how such calls' names begin
 _PART_BYTES = 1 << 20
+_MANY_NAMES = 64
 
 CHANGES: dict[str, When] = {
     "open": [[has_any(1, _WRITING)]],
@@ -159,6 +160,9 @@ def _on_paths(
             yield Remove(path)
         case "rename" | "renameat" | "renameat2":
             for names in tree.linked.values():
+                is_crowded = len(names) > _MANY_NAMES and any(is_within(name, first) for name in names)
+                if is_crowded and tree.is_alone_in_a_call(task):
+                    names -= {name for name in names if not os.path.lexists(name)}  # or each rename could double them
                 names.update([path + name[len(first) :] for name in names if is_within(name, first)])
             _note_removal(tree, path)
             tree.just_made[1].discard(first)

@@ -56,12 +56,15 @@ class Identities:
         self._listed.add(folder := entry.rpartition("/")[0])
         self._seen.add(folder)
 
-    def note_new_name(self, old: str, new: str) -> None:
-        """Before a rename or a link."""
+    def note_new_name(self, old: str, new: str, is_alone: bool) -> None:
+        """Before a rename or a link. If no other call is under way, a name that is missing has gone for good."""
         if os.path.dirname(old) in self._listed:
             self.note(new)
         moved = [path for path in self._seen if is_within(path, old)] if os.path.isdir(old) else self._seen & {old}
         for path in moved:
+            if is_alone and path != old and not os.path.lexists(path):  # or each rename could double the names
+                self._seen.discard(path)
+                continue
             self.note(renamed := new + path[len(old) :])
             if path in self._listed:
                 self._listed.add(renamed)

@@ -183,6 +183,10 @@ class Tree:
             self.inner_ids[task.tid] = inner_id
         return task
 
+    def is_alone_in_a_call(self, task: Task) -> bool:
+        """Of those whose return the tracer awaits, as it does for every change of a name."""
+        return not any(other.at_return for other in self.tasks.values() if other is not task)
+
     def end_watch(self, pid: int) -> None:
         if watch := self.watches.pop(pid, None):
             watch.close()
