@@ -14,6 +14,7 @@ from ebbtide import JobError
 from ebbtide.base.history import History
 from ebbtide.client import RefusedError
 from ebbtide.client.errors import DamagedDataError
+from ebbtide.cloud.simulated.messages import KillMachine
 from ebbtide.cluster import ConfigError, up
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.lab.audit import audit
@@ -309,6 +310,22 @@ def test_down_names_a_job_that_could_not_save(start_cluster, tmp_path):
     (folder,) = found_under(cluster.directory, f"jobs/{job}.*")
     (folder / "state").touch()  # a file, where its checkpoints need a folder
     assert f"{job} ran out of time" in run_command("down", "-C", cluster.directory, cwd=tmp_path).stderr
+
+
+def test_down_names_a_machine_that_is_lost_before_its_job_has_saved(start_cluster):
+    def kill_once(news):
+        if news.startswith(job) and machines:
+            assert Injector(cluster, None).strike(KillMachine(machines.pop()))
+
+    cluster = start_cluster(tuning={"suspend_s": 1000, "save_every_s": 1000})
+    with cluster.client() as client:
+        job = client.submit(CHAIN, {"iterations": 10_000, "nap_s": 0.01}, workers=1, policy="fixed").id
+        eventually(lambda: client.job(job).iteration)
+        (machine,) = machines = list(client.job(job).machines)
+    (folder,) = found_under(cluster.directory, f"jobs/{job}.*")
+    (folder / "state").touch()  # so it cannot save before the machine goes
+    said = cluster.down(report=kill_once).unsaved[job]
+    assert said.startswith("could not save") and machine in said, said
 
 
 def test_a_limit_suspends_a_job_and_says_why(cluster, client, tmp_path):

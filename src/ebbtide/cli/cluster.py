@@ -167,7 +167,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
     if (stopped := [job for job in stopped or outcome.suspended if job not in outcome.unconfirmed]) and not erase:
         click.echo(f"Suspended {', '.join(stopped)}. After the next `ebbtide up`, run `ebbtide resume --all`.")
     for job, reason in outcome.unsaved.items():
-        output.remark(f"Warning: {job} ran out of time ({reason}), and keeps only its last checkpoint.")
+        output.remark(f"Warning: {job} {reason}, and keeps only its last checkpoint.")
     if outcome.unconfirmed and not erase:
         output.remark(
             f"Warning: the controller stopped answering before {', '.join(outcome.unconfirmed)} had been seen to save, "

@@ -14,7 +14,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.handle import Handle
 from ebbtide.cluster.processes import await_supervisors, marked
 from ebbtide.cluster.services import SETTINGS, stop_all
-from ebbtide.protocol.api import UNSAVABLE_S, Teardown, unanswered_launch
+from ebbtide.protocol.api import UNSAVABLE_S, Decision, Teardown, unanswered_launch
 
 LEADER_S = 12.0  # a standby takes over within 10
 TEARDOWN_S = 30.0
@@ -27,6 +27,7 @@ STRAY_S = 10.0
 FULL_STORE_S = 30.0  # for the operator to make room for the jobs' checkpoints
 FOLLOWERS_S = 60.0
 POLL_S = 0.1
+_BREAKS = "rollback", "saving", "limit"  # the kinds of decision that can report a broken attempt
 
 
 class UnsavableError(ClusterError):
@@ -37,7 +38,7 @@ class Shutdown(Struct):
     """What taking a deployment down has done to its jobs and machines."""
 
     suspended: list[str] = []  # the jobs that it stopped, and that `resume` continues after the next `up`
-    unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what each was waiting for
+    unsaved: dict[str, str] = {}  # those that had to stop without saving again, and what happened to each
     unconfirmed: list[str] = []  # those that were still saving when the controller stopped answering
     terminated: list[str] = []  # machines that no controller was there to release
     was_up: bool = False  # a service was running on this host
@@ -178,7 +179,15 @@ def _await_followers(client: Client, followers: _Followers, save: bool, report: 
 
 
 def _unsaved(client: Client, waited: dict[str, tuple[int, str]]) -> dict[str, str]:
-    return {job.id: waited[job.id][1] for job in client.fleet().jobs if job.iteration < waited.get(job.id, (0,))[0]}
+    jobs = [job.id for job in client.fleet().jobs if job.iteration < waited.get(job.id, (0,))[0]]
+    return {job: _why_unsaved(client.explain(job).decisions, waited[job][1]) for job in jobs}
+
+
+def _why_unsaved(decisions: list[Decision], waited_for: str) -> str:
+    """An attempt that breaks ends the stop in the same instant. Otherwise the wait for a checkpoint has ended it."""
+    ended_at = [one.last_at for one in decisions if one.kind == "suspend"][-1:]
+    breaks = [one.message for one in decisions if one.last_at in ended_at and one.kind in _BREAKS]
+    return f"could not save ({breaks[-1]})" if breaks else f"ran out of time ({waited_for})"
 
 
 def _await_terminations(client: Client) -> None:

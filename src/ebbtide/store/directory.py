@@ -1,6 +1,7 @@
 """The embedded checkpoint store: one file for each object, in a folder that every machine can reach."""
 
 import contextlib
+import errno
 import os
 import uuid
 from collections.abc import Iterator, Sequence
@@ -117,6 +118,9 @@ class DirectoryBlobs:
                 with contextlib.suppress(OSError):  # still in use, or the root
                     (root / folder).rmdir()
             _collect_drafts(root)
+            # As in a bucket, deleting needs its permission even if there was nothing to delete.
+            if not os.access(root / _DRAFTS if (root / _DRAFTS).exists() else root, os.W_OK):
+                raise PermissionError("the folder is read-only, or may not be written")
 
     def _list(self, root: Path, folder: str) -> list[str]:
         def unless_gone(error: OSError) -> None:
@@ -146,9 +150,8 @@ class DirectoryBlobs:
             finally:
                 os.close(descriptor)
         except OSError as error:
-            kind = (
-                StoreFullError if is_full(error) else DeniedError if isinstance(error, PermissionError) else BlobsError
-            )
+            is_denied = isinstance(error, PermissionError) or error.errno == errno.EROFS
+            kind = StoreFullError if is_full(error) else DeniedError if is_denied else BlobsError
             raise kind(f"cannot {action} in {self._path}: {error.strerror or error}") from error
 
 
