@@ -78,3 +78,20 @@ def test_its_workers_are_told_that_it_may_have_changed_outside_files_already(wor
     for order in world.core.agents.ordered(world.tasks(job)[0].machine):
         ((since, until),) = order.unnoted
         assert since == world.core.jobs[job].submitted.submitted_at < until <= world.now
+
+
+def test_lines_that_an_older_release_logged_give_way_to_those_of_the_repeat(world: World) -> None:
+    job = world.start(2)
+    world.until(lambda: world.status(job).iteration == 12)
+    world.kill_task(job, world.tasks(job)[0])
+    world.until(lambda: (now := world.status(job)).term == 2 and now.state == "running")
+    for step in range(200):  # more than the record of the log's tail holds
+        world.core.jobs[job].log.append(world.now, 0, f"step {step}\n")
+    world.core.jobs[job].log.save()
+    remarks = [line for _, line in world.core.jobs[job].log.lines if line.seat is None]
+    lose(world, job)
+    for _ in range(2):
+        lines = [line for _, line in world.core.jobs[job].log.lines]
+        assert not [line for line in lines if line.text.startswith("step ")]
+        assert lines[: len(remarks)] == remarks and any("prints them again" in line.text for line in lines)
+        world.take_over()

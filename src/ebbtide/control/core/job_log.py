@@ -131,6 +131,17 @@ class JobLog:
         if not any(decision.message == message[:_MESSAGE_CHARS] for decision in self._notes.decisions):
             self.event(now, kind, message)
 
+    def drop_older_output(self, now: float) -> None:
+        """For a job that starts again. Up to 0.5.0 its lines were logged as its tasks', so no repeat replaces them."""
+        kept = deque((number, line) for number, line in self.lines if line.seat is None or line.rank is not None)
+        if len(kept) < len(self.lines):
+            self.lines, self._chars = kept, sum(_weight(line) for _, line in kept)
+            self.append(
+                now, None, "the job's earlier lines are left out, since it starts again and prints them again\n"
+            )
+            self._save_whole_log()
+            self._save_notes()
+
     def sample_due(self, now: float, speed: float, work_s: float) -> bool:
         self._work_s.append(work_s)
         return not self._last_sample_has_workers or self._series.series.due(now, speed)

@@ -77,6 +77,7 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
     record.rollbacks += 1
     job.work.keep_output(loss.iteration, loss.output)
     job.set_checkpoints_aside("older_release")
+    job.log.drop_older_output(now)
     job.tasks.add_unnoted(job.submitted.submitted_at, now)
     _try_again(job, now, f"it starts again, because {loss.what[:TEXT_CHARS]}")
 

@@ -58,6 +58,7 @@ def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
         record.suspended_at = record.suspended_at or record.ended_at
         if (record.error or "").startswith(_HIDDEN_STATE):
             job.set_checkpoints_aside("older_release")
+            job.log.drop_older_output(now)
             job.tasks.add_unnoted(job.submitted.submitted_at, now)
             why += ", from its start, since its checkpoints lack its variables"
         record.error = record.ended_at = record.finished_at = record.failed_ending = None
