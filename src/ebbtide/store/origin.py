@@ -87,10 +87,10 @@ def copy_states(
     manifest = reader.manifest(ref)
     written = [file for file in with_older_files(blobs, ref, manifest).files_of_states if not file.is_as_built]
     if written and variables != "new":
-        raise OlderFilesError(
-            f"the saved job has files that cannot be given to processes, such as {written[0].name}. "
-            "If its states are enough, submit this job with --variables new"
-        )
+        why = f"the saved job has files that cannot be given to processes, such as {written[0].name}"
+        if written[0].name == ".":
+            why = "an earlier release saved the job, with no full record of whether it wrote files"
+        raise OlderFilesError(f"{why}. If its states are enough, submit this job with --variables new")
     states = _copied(manifest)
     small = {(extent.kind, extent.block): extent for extent in states if extent.length <= CHUNK_BYTES}
     in_order: list[Extent] = []

@@ -1,0 +1,15 @@
+# `--from` refuses a job of 0.2.0 or 0.3.0 that wrote no file
+
+Status: partly fixed
+
+**Found by** two independent testers (models). The refusal said that the job "has files that cannot be given to processes, such as .".
+
+**Cause.** Those releases kept no record of a job's files. `with_older_files` lists "." for any that may have been written, and `copy_states` took it for a file's name.
+
+**Fix.** The refusal now gives the true reason: there is no full record of whether the job wrote files. It still names `--variables new`, with which the job is accepted.
+
+**What was rejected.** Passing over ".", as both testers proposed. The checkpoint of a job that kept a tally in a file looks the same as that of one that wrote nothing, so the new job would silently go on without the tally.
+
+**Still open.** A job that wrote no file needs `--variables new` too.
+
+**Test.** `tests/data/test_origin.py` has the message, and `tests/known_issues/test_older_origin.py` the refusal.
