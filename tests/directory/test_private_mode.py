@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import socket
 import subprocess
 import threading
 from contextlib import suppress
@@ -478,3 +479,18 @@ def test_a_program_may_rewrite_a_file_that_its_other_ranks_have_read_long_before
     assert job.clash() is None
     job.ranks[1].read("restart")
     assert job.clash() == "rank 1 needs 'restart', which rank 0 wrote"
+
+
+@pytest.mark.parametrize("holder", ["O_PATH", "a message", "nothing"])
+def test_a_file_that_a_program_holds_in_a_rare_way_is_not_taken_for_closed(tmp_path, holder):
+    job = Job(tmp_path, "private", shipped={"restart": b"1"}, has_steps=False)
+    job.ranks[1].files.pids = lambda: [os.getpid()]
+    held = os.open(Path(job.ranks[1].cwd, "restart"), os.O_PATH if holder == "O_PATH" else os.O_RDONLY)
+    sender, receiver = socket.socketpair()
+    with sender, receiver:
+        socket.send_fds(sender, [b"x"], [held] * (holder == "a message"))
+        holder == "O_PATH" or os.close(held)
+        job.ranks[1].read("restart")
+        holder == "O_PATH" and os.close(held)
+    job.ranks[0].write("restart", b"2")
+    assert job.clash() == (None if holder == "nothing" else "rank 1 needs 'restart', which rank 0 wrote")

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import re
 import shutil
 import stat
 import threading
@@ -274,7 +275,7 @@ class RankFiles:
     def _after_close(self, path: str, result: int) -> None:
         """Blocks. Reads are not traced, but all have come before any change if the last close has."""
         with suppress(FileNotFoundError):
-            is_held = is_open(path) and _may_hold(self.pids(), os.lstat(path).st_ino)
+            is_held = _may_hold(self.pids(), os.lstat(path).st_ino, is_open(path))
             if self.noter and not is_held and self.first_makers.is_unannounced(name := self.journal.relative(path)):
                 with self.lock:
                     self.noter.uses.of("reading").pop(name, None)
@@ -453,16 +454,19 @@ def _opens_a_file(event: FileEvent) -> bool:
     return (isinstance(event, Open) or (isinstance(event, Read) and event.opened)) and os.path.isfile(event.path)
 
 
-def _may_hold(pids: list[int], inode: int) -> bool:
-    """Devices are not compared, since a map may show another than `stat` does."""
+def _may_hold(pids: list[int], inode: int, is_opened: bool = True) -> bool:
+    """Devices are not compared, since a map may show another than `stat` does. O_PATH holds a file unopened."""
     held = set[int]()
     for pid in pids:
         with suppress(FileNotFoundError, ProcessLookupError):
-            held.update(area.inode[1] for area in procfs.areas(pid))
+            held.update(area.inode[1] for area in (procfs.areas(pid) if is_opened else ()))
             for link in os.scandir(f"/proc/{pid}/fd"):
                 with suppress(FileNotFoundError):
-                    held.add(link.stat().st_ino)
-    return inode in held or not pids  # a rank that is being restored has none yet
+                    held.add((status := link.stat()).st_ino)
+                    is_channel = is_opened and stat.S_ISSOCK(status.st_mode)  # an unread message may hold any file
+                    if is_channel and re.search(r"scm_fds: [1-9]", procfs.read(f"/proc/{pid}/fdinfo/{link.name}")):
+                        return True
+    return inode in held or (is_opened and not pids)  # a rank that is being restored has none yet
 
 
 def _renamed_names(old: str, new: str) -> list[str]:
