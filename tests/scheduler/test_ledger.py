@@ -310,3 +310,31 @@ def test_a_launch_in_doubt_is_billed_for_an_outage_only_if_its_machine_has_run_t
     assert ledger.step(5006).terminate == ["m"]
     ledger.terminated(5007, ["m"])
     assert ledger.billed_minutes(5007) == minutes
+
+
+def _list_until_forgotten(pool: Pool, sighting: Sighting) -> None:
+    pool.ledger.listed(pool.now, [sighting])
+    pool.ledger.terminated(pool.now, [sighting.id])
+    pool.until(lambda: not pool.ledger.machines)
+    pool.tick()
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_forgotten_machine_that_is_listed_again_is_billed_once_for_each_minute(restarts: bool) -> None:
+    """As when a host is cut off while its machine is released, and returns with it."""
+    pool = Pool()
+    sighting = Sighting("m", "t", pool.now)
+    for minutes in (4, 6, 9):
+        pool.run(sighting.launched_at + minutes * 60 - 30 - pool.now)
+        _list_until_forgotten(pool, sighting)
+        if restarts:
+            pool.restart()
+        assert pool.ledger.billed_minutes(pool.now) == minutes
+
+
+def test_a_machine_that_reuses_an_id_is_billed_in_full_and_the_totals_stay_small() -> None:
+    pool = Pool()
+    for launch in range(300):
+        _list_until_forgotten(pool, Sighting("m", f"t{launch}", pool.now))
+    assert pool.ledger.billed_minutes(pool.now) == 300
+    assert b"t299/" in pool.records[TOTALS] and b"t0/" not in pool.records[TOTALS]

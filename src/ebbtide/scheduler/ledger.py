@@ -43,6 +43,7 @@ __all__ = ["PREFIX", "Actions", "Ledger"]
 
 BOOT_SAMPLES = 32
 QUEUE_SAMPLES = 8  # fewer, since a queue changes from hour to hour
+BILLS_KEPT = 256  # forgotten machines whose bills are remembered, since a host that was cut off may return with one
 OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
@@ -599,7 +600,11 @@ class Ledger:
         self._by_token[machine.token] += 1
 
     def _forget_machine(self, now: float, machine: Machine) -> None:
-        self._change_totals().billed_periods += self._periods(now, machine)
+        totals, periods = self._change_totals(), self._periods(now, machine)
+        totals.billed_periods += periods
+        totals.billed_to[machine.billed_as] = totals.billed_to.pop(machine.billed_as, 0) + periods
+        if len(totals.billed_to) > BILLS_KEPT:
+            del totals.billed_to[next(iter(totals.billed_to))]
         del self.machines[machine.id], self.by_state[machine.state][machine.id]
         self._listed_at.pop(machine.id, None)
         self._heard_at.pop(machine.id, None)
@@ -639,10 +644,12 @@ class Ledger:
         return known
 
     def _periods(self, now: float, machine: Machine) -> int:
+        """What the machine has cost, beyond what the totals already hold for it."""
         if not machine.started:
             return 0
         ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
-        return max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
+        periods = max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
+        return max(0, periods - self.totals.billed_to.get(machine.billed_as, 0))
 
     def _change_totals(self) -> Totals:
         self._dirty[TOTALS] = self.totals

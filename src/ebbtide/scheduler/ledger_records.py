@@ -53,6 +53,11 @@ class Machine(Struct):
     ends_at: float | None = None  # when the notice of its preemption runs out, if its agent has said
     version: int = RECORD_VERSION
 
+    @property
+    def billed_as(self) -> str:
+        """Its key in `Totals.billed_to`. A cloud may use an id again, but not within one launch."""
+        return f"{self.token}/{self.id}"
+
 
 class Launch(Struct):
     """One launch call, recorded before it is made and kept until its machines are known."""
@@ -68,6 +73,7 @@ class Totals(Struct):
     """Counts that outlive the records of single machines."""
 
     billed_periods: int = 0  # of machines that are gone
+    billed_to: dict[str, int] = {}  # the latest machines' shares of those, oldest first: one may be listed again
     launched: int = 0
     failed_boots: int = 0
     orphans: int = 0
