@@ -25,7 +25,7 @@ def note(text):
 note(f"began {time.time()}")
 while not world.bcast(os.listdir(orders)):
     time.sleep(0.05)
-listener = socket.create_server(("127.0.0.1", 0))  # from here on nothing is saved
+socket.create_server(("127.0.0.1", 0)).detach()  # from here on nothing is saved, even while Python shuts down
 note(order := max(os.listdir(orders)))
 if order == "fail":
     exec(way if world.rank == 0 else "world.Barrier()")
