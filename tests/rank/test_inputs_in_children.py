@@ -3,13 +3,14 @@
 from ebbtide.local.check_job import check
 
 JOB = """
-import multiprocessing, ebbtide
+import atexit, multiprocessing, ebbtide
 def first(): return int(ebbtide.Input("data")[0])
 def read_on(data): return sum(int(data[1]) for _ in range(20))
 class Ahead(ebbtide.Job):
     blocks = 2
     def __init__(self):
         self.pool = multiprocessing.get_context("fork").Pool(1)
+        atexit.register(lambda: (self.pool.close(), self.pool.join()))  # terminating a busy pool can hang Python
         assert self.pool.apply(first) == 7
         self.data = ebbtide.Input("data")
     def setup(self, block):
