@@ -355,3 +355,27 @@ def test_a_coarse_clock_that_ticks_after_the_first_build_ships_nothing(tmp_path,
     top = f"TICK = os.path.exists('{tmp_path}/tick'); open('{tmp_path}/tick', 'w').close(); glob.glob('out/*')"
     write(project, {"out/old": "", "job.py": JOB.format(IMPORTS + top)})
     assert first_build.build("job.py:Solver", [], {})[0].files == [project / "job.py"]
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        "pathlib.Path('cases').glob('*.dat')",
+        "pathlib.Path('cases').iterdir()",
+        "glob.iglob('cases/*.dat')",
+        "os.scandir('cases')",
+        "(name for name in os.listdir('cases'))",
+        "(name for _, _, names in os.walk('cases') for name in names)",
+        "map(str, (path for path in pathlib.Path().rglob('*.dat')))",
+    ],
+)
+def test_blocks_find_the_files_of_a_listing_that_the_build_has_only_begun(tmp_path, project, names):
+    top = f"LATER = dict(names={names})\ndef value(): return sorted(map(os.path.basename, LATER['names']))"
+    write(project, {"cases/a.dat": "", "cases/b.dat": "", "job.py": JOB.format(IMPORTS + top)})
+    assert result_after_edits(tmp_path, JobConfig("job.py:Solver", include=["cases/a.dat"])) == ["a.dat", "b.dat"]
+
+
+def test_the_build_runs_no_generator_of_the_users_and_ships_nothing_for_a_search_that_blocks_can_do(project):
+    top = "A, B = (os.abort() for _ in pathlib.Path().glob('*.dat')), pathlib.Path('absent').iterdir(); os.listdir()"
+    write(project, {"a.dat": "", "token.txt": "", "job.py": JOB.format(IMPORTS + top)})
+    assert first_build.build("job.py:Solver", ["*.dat"], {})[0].files == [project / "a.dat", project / "job.py"]

@@ -4,17 +4,18 @@ The build runs in a copy of the user's files. The modules that it loads there ar
 """
 
 import atexit
+import gc
 import operator
 import os
 import sys
 import tempfile
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import replace
 from functools import partial
-from itertools import chain, filterfalse
+from itertools import chain, filterfalse, islice
 from pathlib import Path
-from types import SimpleNamespace
+from types import GeneratorType, SimpleNamespace
 from typing import Any
 
 from msgspec import Struct, structs
@@ -23,12 +24,12 @@ from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.userfiles import exiting_on_termination
 from ebbtide.job.api import Job, JobError
-from ebbtide.job.fingerprints import fingerprint, has_own_code, is_own, public_globals
+from ebbtide.job.fingerprints import MOST_OBJECTS, has_own_code, is_own, public_globals, walk
 from ebbtide.job.inputs import InputFile, LocalFiles, Opened, use_source
 from ebbtide.job.loading.ignoring import CREDENTIALS, IGNORE_FILE, IgnoreFile, holds_secret
 from ebbtide.job.loading.program import MAIN_NAMES
 from ebbtide.job.loading.project import ON_SECRETS, Plan, SeenImports, check_bundles, files_in, is_personal, plan
-from ebbtide.job.loading.trial_copy import TrialCopy
+from ebbtide.job.loading.trial_copy import TrialCopy, is_search
 from ebbtide.job.loading.trial_program import TrialProgram
 from ebbtide.job.loading.whole_folder import MOST_BYTES, MOST_FILES
 from ebbtide.job.process import fresh
@@ -199,15 +200,18 @@ def _build_here(params: dict[str, Any], optional: set[str], top: Path, chosen: P
     loaded = {name.partition(".")[0] for name in sys.modules.copy().keys() - modules_before}
     seen = structs.replace(program.seen, installed=sorted(loaded.difference(program.seen.modules, MAIN_NAMES)))
     state_only = job.state_only is True
-    read, listed = copy.read | copy.found_by_name(), copy.listings()
-    with copy.unwatched():
-        uses = copy.looked_at, read, listed, _hash_variables(job) if listed or not sees_all else set()
+    read = copy.read | copy.found_by_name()
+    may_differ = not sees_all or copy.listings() or any(map(is_search, gc.get_objects()))
+    variables = _hash_variables(job, copy) if may_differ else set()
+    uses = copy.looked_at, read, copy.listings(), variables
     return BuildReport(job.blocks, list(program.params), seen, inputs.opened(), state_only, *uses)
 
 
-def _hash_variables(job: Job) -> set[tuple[str, object]]:
+def _hash_variables(job: Job, copy: TrialCopy) -> set[tuple[str, object]]:
     """The job's attributes and the user's globals, in parts, so that a time in one part hides no other."""
-    own = {name: public_globals(module) for name, module in sys.modules.copy().items() if is_own(module)}
+    with copy.unwatched():
+        own = {name: public_globals(module) for name, module in sys.modules.copy().items() if is_own(module)}
+    followed = dict[int, Any]()
     left, found = [(name, value, 0) for name, value in (own | {"": vars(job), "slots": (job,)}).items()], set[Any]()
     for name, value, depth in left:  # which grows meanwhile
         is_record = isinstance(value, SimpleNamespace) or has_own_code(type(value))
@@ -217,8 +221,22 @@ def _hash_variables(job: Job) -> set[tuple[str, object]]:
         if isinstance(parts, dict) and depth < _DEPTH and (not depth or len(parts) < _MOST_PARTS):
             left += [(f"{name}.{key}", part, depth + 1) for key, part in parts.items()]
         else:
-            found.add((name, fingerprint(value).digest))
+            with copy.unwatched():
+                hashed = walk(value, lambda _: None, most_objects=MOST_OBJECTS)
+            found.add((name, hashed.digest))
+            met = {id(one): one for one in hashed.unreadable if id(one) not in followed}
+            followed |= met
+            left += [(f"{name}.{at}", _still_to_come(one), _DEPTH) for at, one in enumerate(met.values())]
     return found
+
+
+def _still_to_come(iterator: Any) -> list[Any]:
+    """Finishes a search for files, as a block would. No other generator is run, but its variables may hold a search."""
+    if not is_search(iterator):
+        return gc.get_referents(iterator) if type(iterator) is GeneratorType else []
+    with suppress(Exception):  # a hook may make the folder first
+        return sorted(map(str, islice(iterator, MOST_FILES + 1)))
+    return []
 
 
 class _Inputs:

@@ -11,6 +11,7 @@ import traceback
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import GeneratorType
 from typing import Any
 
 from ebbtide.job.api import JobError
@@ -21,6 +22,14 @@ _RESOLVERS = os.path.realpath.__code__, Path.resolve.__code__  # which work alik
 _MATCHES = "TrialCopy._matching.<locals>.matches"
 _EVENTS_THAT_READ = {"ctypes.dlopen", "os.link", "os.rename", "os.truncate", "os.utime", "sqlite3.connect"}
 _EVENTS_THAT_NAME = {"os.chdir", "os.chmod", "os.remove", "os.rmdir"}
+
+
+def is_search(one: object) -> bool:
+    """Whether this is an unfinished search for files, as `Path.glob`, `os.walk` and `os.scandir` return."""
+    if type(one) is not GeneratorType or not one.gi_frame:
+        return type(one).__name__ == "ScandirIterator"
+    package = str(one.gi_frame.f_globals.get("__name__")).partition(".")[0]
+    return package in ("glob", "os", "pathlib") or one.gi_code.co_qualname == _MATCHES
 
 
 class TrialCopy:
