@@ -109,19 +109,24 @@ READS, RECEIVES = ["read", "readv", "preadv2"], ["recv", "recvmsg", "recvmmsg"]
 
 
 def long_write(kind, name):
+    def ready():
+        return select.select([out], [], [], 0)[0]
+
     def drain():
         opening.result()
         found = b""
-        while select.select([out], [], [], 0.2)[0] or not written or select.select([out], [], [], 0)[0]:
-            found += os.read(out, SIZE) if select.select([out], [], [], 0)[0] else b""
+        # TCP may hold the end back for a while after the call has returned.
+        while select.select([out], [], [], 0.2)[0] or not written or len(found) < written[0] or ready():
+            found += os.read(out, SIZE) if ready() else b""
         return zlib.crc32(found)
 
     (out, into), written = kind(), []
     drained = pool.submit(drain)
+    count = 0
     try:
         count = call(name, into, ctypes.create_string_buffer(DATA, SIZE))
     finally:
-        written.append(True)
+        written.append(sum(count[1:]) if name == "sendmmsg" and count else count)
     return count, drained.result()
 
 
