@@ -49,7 +49,10 @@ def test_ranks_contend_for_one_cell_of_a_window(build, wrapper):
 @pytest.mark.parametrize("wrapper", ["mpicc.mpich", OPEN_MPI_4])
 @pytest.mark.parametrize(
     "name",
-    ["send_first", "start_all", "meet_in_finalize", "get_accumulate", "fetch_in_order", "scattered", "padded_pairs"],
+    [
+        *("send_first", "start_all", "meet_in_finalize", "get_accumulate", "fetch_in_order"),
+        *("scattered", "padded_pairs", "long_records", "long_complex"),
+    ],
 )
 def test_a_rare_call_works_under_both(build, wrapper, name):
     assert run_ranks([build("rare_calls.c", compiler=wrapper), name], 2, machines=2) == ["done\n"] * 2

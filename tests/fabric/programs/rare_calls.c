@@ -121,7 +121,7 @@ static void scattered(void) {
     MPI_Win_free(&window);
 }
 
-#define PAIRS(kind, pair)                                                                                        \
+#define PAIRS(kind, pair, peer)                                                                                  \
     {                                                                                                            \
         static struct { kind value; int place; } exposed[6000], given[3000], got[3000];                          \
         MPI_Win window;                                                                                          \
@@ -131,7 +131,7 @@ static void scattered(void) {
         for (int i = 0; i < 3000; i++) given[i].value = i % 3 ? 2 : 0, given[i].place = -i;                      \
         MPI_Win_create(exposed, sizeof exposed, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);                      \
         MPI_Win_fence(0, window);                                                                                \
-        MPI_Get_accumulate(given, 3000, pair, got, 3000, pair, !rank, 0, 1, strided, MPI_MAXLOC, window);        \
+        MPI_Get_accumulate(given, 3000, pair, got, 3000, pair, peer, 0, 1, strided, MPI_MAXLOC, window);         \
         MPI_Win_fence(0, window);                                                                                \
         for (int i = 0, at; at = i / 2 * 4 + i % 2, i < 3000; i++) {                                             \
             assert(got[i].value == 1 && got[i].place == at && exposed[at + 2].place == at + 2);                  \
@@ -139,15 +139,46 @@ static void scattered(void) {
             given[i].value = 3;                                                                                  \
         }                                                                                                        \
         MPI_Win_fence(0, window);                                                                                \
-        MPI_Accumulate(given, 3000, pair, !rank, 0, 3000, pair, MPI_MAXLOC, window);                             \
-        MPI_Fetch_and_op(given, got, pair, !rank, 3002 * sizeof *got, MPI_MAXLOC, window);                       \
+        MPI_Accumulate(given, 3000, pair, peer, 0, 3000, pair, MPI_MAXLOC, window);                              \
+        MPI_Fetch_and_op(given, got, pair, peer, 3002 * sizeof *got, MPI_MAXLOC, window);                        \
         MPI_Win_fence(0, window), MPI_Win_free(&window);                                                         \
         for (int i = 0; i < 3000; i++) assert(exposed[i].value == 3 && exposed[i].place == -i);                  \
         assert(got->place == 3002 && exposed[3002].value == 3);                                                  \
     }
 
 static void padded_pairs(void) {
-    PAIRS(double, MPI_DOUBLE_INT) PAIRS(long, MPI_LONG_INT) PAIRS(long double, MPI_LONG_DOUBLE_INT) PAIRS(int, MPI_2INT)
+    for (int peer = 0; peer < 2; peer++) { /* each rank's own window, and then the other's */
+        PAIRS(double, MPI_DOUBLE_INT, rank ^ peer) PAIRS(long, MPI_LONG_INT, rank ^ peer) PAIRS(int, MPI_2INT, rank ^ peer)
+        PAIRS(long double, MPI_LONG_DOUBLE_INT, rank ^ peer) PAIRS(short, MPI_SHORT_INT, rank ^ peer)
+    }
+}
+
+/* MPICH's pieces of these transfers end within a mass. */
+static void long_records(void) {
+    enum { RECORDS = 20000 };
+    static struct record { double mass; int kind; } exposed[2 * RECORDS], given[RECORDS], got[2 * RECORDS];
+    MPI_Win window;
+    MPI_Datatype record, strided;
+    MPI_Type_create_struct(2, (int[]){1, 1}, (MPI_Aint[]){0, 8}, (MPI_Datatype[]){MPI_DOUBLE, MPI_INT}, &record);
+    MPI_Type_vector(RECORDS, 1, 2, record, &strided), MPI_Type_commit(&record), MPI_Type_commit(&strided);
+    for (int i = 0; i < RECORDS; i++) given[i] = (struct record){i / 3.0, i};
+    MPI_Win_create(exposed, sizeof exposed, 1, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_fence(0, window);
+    MPI_Put(given, RECORDS, record, !rank, 0, RECORDS, record, window);
+    MPI_Win_fence(0, window);
+    for (int i = 0; i < RECORDS; i++) assert(exposed[i].mass == i / 3.0 && exposed[i].kind == i);
+    MPI_Get(got, 1, strided, !rank, 0, RECORDS, record, window);
+    MPI_Win_fence(0, window), MPI_Win_free(&window);
+    for (int i = 0; i < RECORDS; i++) assert(got[2 * i].mass == i / 3.0 && got[2 * i].kind == i && !got[2 * i + 1].kind);
+}
+
+static void long_complex(void) {
+    static long double _Complex given[4000], got[8000];
+    MPI_Datatype strided;
+    MPI_Type_vector(4000, 1, 2, MPI_C_LONG_DOUBLE_COMPLEX, &strided), MPI_Type_commit(&strided);
+    for (int i = 0; i < 4000; i++) given[i] = i / 3.0L;
+    MPI_Sendrecv(given, 4000, MPI_C_LONG_DOUBLE_COMPLEX, !rank, 0, got, 1, strided, !rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    for (int i = 0; i < 4000; i++) assert(got[2 * i] == given[i]);
 }
 
 /* MPICH serves these one at a time, in polls that bring nothing from any other rank. */
@@ -268,7 +299,8 @@ int main(int count, char** arguments) {
         MPI_Comm_rank(MPI_COMM_WORLD, &rank);
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
-               DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes));
+               DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes) ||
+               DO(long_records) || DO(long_complex));
         MPI_Finalize();
     }
     puts("done");

@@ -96,8 +96,14 @@ LOCK(Win_lock, c, (a = OPEN_MPI_SHARED, c ^= OPEN_MPI_NOCHECK)) LOCK(Win_lock_al
 #define FLUSH_ALL ((int (*)(word))bind_call("PMPI_Win_flush_local_all", NULL, mpi->call)->call)
 BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b), leave_call())
 
-#define IN_PARTS(name, has_request) BOTH_HOOKS(name, \
-    if (accumulate_in_parts(mpi, (word[]){a, b, c, d, e, f, g, h, i, j, k, l}, has_request)) b = e = i = 0, )
+enum { OWN_PIECE = 4096, PIECE = 100 << 10 }; /* at least. MPICH copies a Put or a Get of a rank's own window whole */
+#define AS_BYTES(count, type, ...) int bytes = as_bytes(mpi, count, type, __VA_ARGS__); type = bytes ?: type
+#define FREE_BYTES if (bytes) ((int (*)(int*))bind_call("PMPI_Type_free", NULL, mpi->call)->call)(&bytes)
+#define TRANSFER(name, counts, ...) BOTH_HOOKS(name, __VA_ARGS__, FREE_BYTES) LARGE_HOOK(name, counts, __VA_ARGS__, FREE_BYTES)
+TRANSFER(Put, b | f, AS_BYTES(f, g, d, PIECE)) TRANSFER(Rput, b | f, AS_BYTES(f, g, d, PIECE))
+TRANSFER(Get, b | f, AS_BYTES(b, c, d, PIECE)) TRANSFER(Rget, b | f, AS_BYTES(b, c, d, PIECE))
+#define IN_PARTS(name, has_request) TRANSFER(name, b | e | i, AS_BYTES(e, f, g, OWN_PIECE); \
+    if (accumulate_in_parts(mpi, (word[]){a, b, c, d, e, f, g, h, i, j, k, l}, has_request)) b = e = i = 0)
 IN_PARTS(Get_accumulate, false) IN_PARTS(Rget_accumulate, true)
 #define WITHOUT_RESULT(name) BOTH_HOOKS(name, if (accumulate_in_parts(mpi, (word[]){a, b, c, 0, 0, 0, d, e, f, g, h, i}, false)) b = f = 0, )
 WITHOUT_RESULT(Accumulate) WITHOUT_RESULT(Raccumulate)

@@ -21,10 +21,12 @@ EXPORT int opal_free_list_init(void* list, size_t item_bytes, size_t alignment, 
     return next(list, item_bytes, alignment, class_name, a, b, first, d, more, f, g, h, i, j);
 }
 
+/* The second limit is for a long send's first fragment. The receiver would crash if that ended within a number of 32 bytes. */
 EXPORT void* mca_btl_ofi_module_alloc(int mode) {
+    const size_t enlarged[] = {FRAGMENT_BYTES, FRAGMENT_BYTES - 256, FRAGMENT_BYTES};
     struct { void* component; size_t limits[3]; }* module = ((void* (*)(int))NEXT)(mode);
     for (int i = 0; module && i < 3; i++)
-        if (module->limits[i] == ITS_FRAGMENT_BYTES) module->limits[i] = FRAGMENT_BYTES;
+        if (module->limits[i] == ITS_FRAGMENT_BYTES) module->limits[i] = enlarged[i];
     return module;
 }
 

@@ -2,7 +2,7 @@
 #include "fabric.h"
 #include <stdlib.h>
 
-enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 64 };
+enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 64, LARGEST_PAIR_BYTES = 32 };
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, caller)->call)(__VA_ARGS__)
 
 /* It answers a compare-and-swap with a blocking send, from within a poll and while it holds the window's lock. That
@@ -35,11 +35,55 @@ static int serve_in_order(void) {
     }
 IN_ORDER(opal_progress_register) IN_ORDER(opal_progress_unregister)
 
+/* The datatype's cell, if that is a pair with padding, such as MPI_DOUBLE_INT. Open MPI takes its size for its extent. */
+static void* padded_pair(void* type, void* caller) {
+    void* cell = NULL;
+    int64_t size, extent;
+    if (CALL(ompi_osc_base_get_primitive_type_info, type, &cell, &(uint32_t){0}) || !cell) return NULL;
+    CALL(PMPI_Type_size_x, cell, &size);
+    CALL(PMPI_Type_get_extent, cell, &(int64_t){0}, &extent);
+    return size == extent ? NULL : cell;
+}
+
+/* A target unpacks such pairs on some of its paths and not on others. Told that they are bytes, it never does. */
+EXPORT int ompi_osc_base_get_primitive_type_info(void* type, void** cell, uint32_t* cells) {
+    void* caller = __builtin_return_address(0);
+    if (!bind_call(__func__, NULL, caller)->is_from_pt2pt || !padded_pair(type, caller))
+        return CALL(ompi_osc_base_get_primitive_type_info, type, cell, cells);
+    *cell = mpi_object("ompi_mpi_byte", caller);
+    return CALL(PMPI_Type_size, type, cells);
+}
+
+static int reduce_pairs(void* origin, int origin_count, void* origin_type, void* target, int count, void* type,
+                        void* operation, void* caller) {
+    void* pair;
+    uint32_t pairs;
+    CALL(ompi_osc_base_get_primitive_type_info, type, &pair, &pairs);
+    size_t room = (size_t)(pairs *= count) * LARGEST_PAIR_BYTES;
+    char *given = allocate(2 * room + 1), *held = given + room;
+    int error = CALL(ompi_datatype_sndrcv, origin, origin_count, origin_type, given, pairs, pair)
+                    ?: CALL(ompi_datatype_sndrcv, target, count, type, held, pairs, pair)
+                    ?: CALL(PMPI_Reduce_local, given, held, pairs, pair, operation)
+                    ?: CALL(ompi_datatype_sndrcv, held, pairs, pair, target, count, type);
+    free(given);
+    return error;
+}
+
+/* This serves a rank's own window. */
+EXPORT int ompi_osc_base_sndrcv_op(void* origin, int origin_count, void* origin_type, void* target, int count, void* type,
+                                   void* operation) {
+    void* caller = __builtin_return_address(0);
+    if (padded_pair(type, caller)) return reduce_pairs(origin, origin_count, origin_type, target, count, type, operation, caller);
+    return CALL(ompi_osc_base_sndrcv_op, origin, origin_count, origin_type, target, count, type, operation);
+}
+
 /* Its own version applies an operation at a contiguous datatype's lower bound, even if the cells begin further on. */
 EXPORT int ompi_osc_base_process_op(void* target, void* packed, size_t size, void* type, int count, void* operation) {
     void *caller = __builtin_return_address(0), *cell_type;
     intptr_t lower_bound, first_cell, extent;
     uint32_t cells;
+    if (size && padded_pair(type, caller) && !CALL(PMPI_Type_size, type, &cells))
+        return reduce_pairs(packed, cells * count, mpi_object("ompi_mpi_byte", caller), target, count, type, operation, caller);
     CALL(PMPI_Type_get_extent, type, &lower_bound, &extent);
     CALL(PMPI_Type_get_true_extent, type, &first_cell, &extent);
     if (!size || first_cell == lower_bound || CALL(ompi_osc_base_get_primitive_type_info, type, &cell_type, &cells))
@@ -66,7 +110,7 @@ static void pass(struct walk* walk, int64_t bytes, void* caller) {
 }
 
 /* Each part has runs of cells that are contiguous in all three buffers, and fits one fragment with their description.
- * A pair with padding is a run of its own, and a part of its own if there is a result. */
+ * A pair with padding is a run of its own. */
 static int make_parts(const intptr_t given[12], void* cell, int64_t cell_bytes, bool is_padded, bool has_origin, void* caller) {
     void *types[BUFFERS], *places[BUFFERS][MOST_RUNS];
     void* (*make_convertor)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
@@ -79,7 +123,7 @@ static int make_parts(const intptr_t given[12], void* cell, int64_t cell_bytes, 
         CALL(opal_convertor_prepare_for_send, walks[i].convertor, whole[i][2], (size_t)(int)whole[i][1], whole[i][0]);
     }
     do {
-        int64_t room = is_padded && given[5] ? cell_bytes : FRAGMENT_BYTES / 2;
+        int64_t room = FRAGMENT_BYTES / 2;
         for (runs = 0; runs < MOST_RUNS && room >= cell_bytes; runs++) {
             int64_t size = room;
             for (int i = 0; i < BUFFERS; i++) {
@@ -113,8 +157,8 @@ static bool is_own_rank(int rank, void* window, void* caller) {
     return rank == own_rank;
 }
 
-/* If a Get_accumulate does not fit one fragment, its target mixes up the packed cells with those of the window, as it
- * does for pairs with padding. If the datatype's description does not fit, any accumulation can be overtaken or lost.
+/* If a Get_accumulate does not fit one fragment, its target mixes up the packed cells with those of the window.
+ * If the datatype's description does not fit, any accumulation can be overtaken or lost.
  * These calls are atomic only for each cell, so short ones can take their place. Returns whether they have.
  * An Accumulate has no datatype for a result. */
 bool accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bool must_complete) {
@@ -132,10 +176,8 @@ bool accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bo
     bool has_origin = operation != mpi_object("ompi_mpi_op_no_op", caller);
     bool has_gaps = first_cell || true_extent != size || (count != 1 && extent != size);
     int64_t bytes = HEAD_BYTES + CALL(ompi_datatype_pack_description_length, type);
-    if (given[5] && has_origin && has_gaps) bytes += size * count;
-    if ((bytes <= FRAGMENT_BYTES && !(is_padded && has_origin)) || is_own_rank(rank, (void*)given[11], caller)) return false;
-    if (cell == mpi_object("ompi_mpi_short_int", caller) && has_origin && operation != mpi_object("ompi_mpi_op_replace", caller))
-        die(ENOTSUP, "Open MPI accumulates MPI_SHORT_INT wrongly");
+    if (has_origin && (is_padded || (given[5] && has_gaps))) bytes += size * count;
+    if (bytes <= FRAGMENT_BYTES || is_own_rank(rank, (void*)given[11], caller)) return false;
     if (make_parts(given, cell, cell_bytes, is_padded, has_origin, caller) || (must_complete && CALL(PMPI_Win_flush, rank, given[11])))
         die(EINVAL, "a part of an accumulation has failed");
     return true;
