@@ -1,11 +1,14 @@
-# After an upgrade from 0.2.0, commands warn that ended jobs have lost data
+# After an upgrade from 0.2.0, commands warned that ended jobs had lost data
 
-Status: open
+Status: fixed
 
-**Found by** an independent tester (a model). Ten minutes after `up`, commands say that a completed or cancelled job "has lost stored data", and name a state. Its result is intact.
+**Found by** an independent tester (a model). Ten minutes after `up`, commands said that a completed or cancelled job "has lost stored data", and named a state. Its result was intact.
 
-**Cause,** as the tester found it. 0.2.0 deleted an ended job's older checkpoint, but left it in the record. `_stored` in `control/shell/scrubber.py` expects all that the record names.
+**Cause.** 0.2.0 deleted an ended job's older checkpoint, but left it in the record. The scrub expected all that the record names.
 
-**Fix.** None yet. The older reference could be dropped when such a record is converted. Later releases' records must keep theirs, or a real loss would go unreported.
+**Fix.** The scrub passes over the older checkpoint if the newest has a manifest of format 1, which only 0.2.0 wrote, unless the job is suspended. The record cannot tell, since later releases have
+rewritten it. A loss in a later release's job is still reported.
 
-**Test.** `tests/known_issues/test_scrub_of_older_jobs.py`. It uses a stand-in for the record, so a fix in the conversion needs a test with a real one.
+**Cost.** The scrub reads one manifest more for each job.
+
+**Test.** `test_the_scrub_misses_a_jobs_older_checkpoint_unless_0_2_0_has_deleted_it`, on the stored clusters of 0.2.0 and 0.3.0.

@@ -1,13 +1,18 @@
 """The leader's scrub covers the catalogue of ended jobs, as well as their own data."""
 
 import asyncio
+import contextlib
+import sqlite3
+import tarfile
 from unittest import mock
 
 import pytest
 
 from ebbtide.control.shell import scrubber
 from ebbtide.store import mapped_files
-from ebbtide.store.blobs import BlobsError
+from ebbtide.store.backends import open_blobs
+from ebbtide.store.blobs import BlobsError, DirectorySpec
+from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.notices import give_notice
 from ebbtide.store.redundancy import COPY_SUFFIX, write_document
 from ebbtide.store.removed_files import Access, RemovedFile, keep_removed
@@ -15,6 +20,7 @@ from ebbtide.store.scrub import Scrub
 from ebbtide.store.trees import Entry
 from tests.control.test_archive import archive, ended
 from tests.control.world import World
+from tests.upgrade.test_stored_cluster import Stored
 
 
 class IgnoredHealth:
@@ -22,13 +28,13 @@ class IgnoredHealth:
         pass
 
 
-async def scrub_one_round(world):
+async def scrub_one_round(world, health=None):
     async def sleep(seconds):
         if seconds == scrubber.RETRY_S:
             raise asyncio.CancelledError
 
     with mock.patch.object(asyncio, "sleep", sleep), pytest.raises(asyncio.CancelledError):
-        await scrubber.Scrubber(world.core, world.blobs, IgnoredHealth()).run()
+        await scrubber.Scrubber(world.core, world.blobs, health or IgnoredHealth()).run()
 
 
 def test_a_scrub_restores_a_lost_copy_of_a_catalogue_page(monkeypatch):
@@ -82,3 +88,25 @@ def test_a_scrub_does_not_bring_back_a_document_that_is_deleted_between_its_two_
     deletions = iter([[], ["document", "document" + COPY_SUFFIX]])
     Scrub(blobs, lambda: blobs.delete(next(deletions, []))).document("document")
     assert blobs.keys("document") == []
+
+
+@pytest.mark.parametrize("state", ["suspended", "cancelled"])
+@pytest.mark.parametrize("release", ["0.2.0", "0.3.0"])
+def test_the_scrub_misses_a_jobs_older_checkpoint_unless_0_2_0_has_deleted_it(release, state, tmp_path, monkeypatch):
+    """It did so when the job ended, and left the checkpoint in the record."""
+    monkeypatch.setattr(scrubber, "REST", 0)
+    with tarfile.open((stored := Stored(release)).path) as packed:
+        packed.extractall(tmp_path, filter="data")
+    world, health = World(), mock.Mock()
+    with contextlib.closing(sqlite3.connect(max(tmp_path.glob("cluster/records/*.sqlite")))) as database:
+        rows = database.execute("SELECT CAST(key AS TEXT), value FROM records").fetchall()
+    world.store = {key: value for key, value in rows if key.startswith(("specs/", "jobs/", "seats/"))}
+    world.blobs = open_blobs(DirectorySpec(str(tmp_path / "cluster/checkpoints")))
+    world.take_over()
+    job = world.core.jobs[stored.jobs["suspended"]["status"]["id"]]
+    _, newest = job.record.checkpoints
+    world.blobs.delete(CheckpointStore(world.blobs, job.full_id).obsolete(newest.iteration))
+    job.record.state = state
+    asyncio.run(scrub_one_round(world, health))
+    warning = health.warn.call_args_list[-2].args[1] or ""
+    assert warning.count("has lost") == warning.count(f"job {job.id}") == ((release, state) != ("0.2.0", "cancelled"))

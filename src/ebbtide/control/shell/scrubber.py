@@ -19,6 +19,7 @@ from ebbtide.control.core.saved_work import SavedWork
 from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.mapped_files import PACKS, scrub_entries
 from ebbtide.store.redundancy import DamagedError, original, read_document
 from ebbtide.store.removed_files import RemovedFile
@@ -47,6 +48,7 @@ class _Stored:
     kept_output: list[bytes]
     documents: list[str]
     may_run_again: bool = True
+    fallback: CheckpointRef | None = None  # the older of its two checkpoints, unless it is suspended
 
 
 class Scrubber:
@@ -133,7 +135,8 @@ class Scrubber:
     def _scrub(self, scrub: Scrub, stored: _Stored) -> None:
         self._rested_at = time.monotonic()
         for ref in reversed(stored.checkpoints):  # these first, since a job that runs soon replaces them
-            scrub.checkpoint(ref, with_images=stored.may_run_again)
+            if ref != stored.fallback or not self._may_lack_fallback(stored):
+                scrub.checkpoint(ref, with_images=stored.may_run_again)
         scrub.bundle(stored.code_key, stored.code_checksum)
         listed = map(original, self._blobs.keys(f"jobs/{stored.full_id}/"))
         for key in sorted({*stored.documents, *filter(_DOCUMENT.match, listed)}):
@@ -146,6 +149,12 @@ class Scrubber:
         for links in stored.kept_output:
             scrub.output(links)
         scrub.finish()
+
+    def _may_lack_fallback(self, stored: _Stored) -> bool:
+        """0.2.0, whose manifests have format 1, deleted it when the job ended, and left it in the record."""
+        with suppress(DamagedError):
+            return CheckpointReader(self._blobs).manifest(stored.checkpoints[-1]).format == 1
+        return False
 
     def _rest(self) -> None:
         if self._is_over.wait(min(REST * (time.monotonic() - self._rested_at), _LONGEST_REST_S)):
@@ -166,4 +175,6 @@ def _stored(full_id: str, submitted: records.SpecRecord, record: records.JobReco
     later = record.failed_ending, record.set_aside, record.unrestored
     refs = *later, *record.checkpoints, None if record.checkpoints else submitted.origin
     may_run_again = not SavedWork(record, submitted.origin).is_final
-    return _Stored(*code, [ref for ref in refs if ref], list(record.kept_output.values()), documents, may_run_again)
+    output = list(record.kept_output.values())
+    fallback = record.checkpoints[0] if len(record.checkpoints) > 1 and record.state != "suspended" else None
+    return _Stored(*code, [ref for ref in refs if ref], output, documents, may_run_again, fallback)
