@@ -332,6 +332,22 @@ def test_a_forgotten_machine_that_is_listed_again_is_billed_once_for_each_minute
         assert pool.ledger.billed_minutes(pool.now) == minutes
 
 
+@pytest.mark.parametrize("hosts", [3, 300])
+def test_a_host_that_returns_after_many_other_machines_have_gone_is_billed_once(hosts: int) -> None:
+    pool = Pool(offers={})
+    _list_until_forgotten(pool, cut_off := Sighting("cut-off-1", "t", pool.now))
+    for rounds in 1, 2:
+        others = [Sighting(f"host{n % hosts}-{rounds}.{n}", f"t{rounds}.{n}", pool.now) for n in range(300)]
+        pool.ledger.listed(pool.now, others)
+        pool.ledger.terminated(pool.now, [other.id for other in others])
+        pool.until(lambda: not pool.ledger.machines)
+        pool.run(rounds * 120 + 30 - pool.now)
+        pool.restart()
+        _list_until_forgotten(pool, cut_off)
+        assert pool.ledger.billed_minutes(pool.now) == rounds * 302 + 1
+    assert len(pool.ledger.totals.billed_on) <= hosts + 1
+
+
 def test_a_machine_that_reuses_an_id_is_billed_in_full_and_the_totals_stay_small() -> None:
     pool = Pool()
     for launch in range(300):

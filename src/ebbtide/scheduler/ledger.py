@@ -11,6 +11,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import msgspec
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.cloud.provider import (
     CloudError,
     NoCapacityError,
@@ -44,6 +45,7 @@ __all__ = ["PREFIX", "Actions", "Ledger"]
 BOOT_SAMPLES = 32
 QUEUE_SAMPLES = 8  # fewer, since a queue changes from hour to hour
 BILLS_KEPT = 256  # forgotten machines whose bills are remembered, since a host that was cut off may return with one
+HOSTS_KEPT = 4096  # own hosts whose last bill is remembered beyond that, as far as one record has room
 OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
@@ -602,9 +604,15 @@ class Ledger:
     def _forget_machine(self, now: float, machine: Machine) -> None:
         totals, periods = self._change_totals(), self._periods(now, machine)
         totals.billed_periods += periods
-        totals.billed_to[machine.billed_as] = totals.billed_to.pop(machine.billed_as, 0) + periods
+        totals.billed_to[machine.billed_as] = totals.billed_to.pop(machine.billed_as, self._billed(machine)) + periods
         if len(totals.billed_to) > BILLS_KEPT:
-            del totals.billed_to[next(iter(totals.billed_to))]
+            billed = totals.billed_to.pop(oldest := next(iter(totals.billed_to)))
+            if self.settings.offers is not None:  # a host has one machine at a time, so only its last can return
+                token, _, id = oldest.partition("/")
+                totals.billed_on.pop(host_of(id), None)
+                totals.billed_on[host_of(id)] = token, billed
+        if len(totals.billed_on) > HOSTS_KEPT:
+            del totals.billed_on[next(iter(totals.billed_on))]
         del self.machines[machine.id], self.by_state[machine.state][machine.id]
         self._listed_at.pop(machine.id, None)
         self._heard_at.pop(machine.id, None)
@@ -649,7 +657,11 @@ class Ledger:
             return 0
         ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
         periods = max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
-        return max(0, periods - self.totals.billed_to.get(machine.billed_as, 0))
+        return max(0, periods - self._billed(machine))
+
+    def _billed(self, machine: Machine) -> int:
+        token, periods = self.totals.billed_on.get(host_of(machine.id), (None, 0))
+        return self.totals.billed_to.get(machine.billed_as, periods if token == machine.token else 0)
 
     def _change_totals(self) -> Totals:
         self._dirty[TOTALS] = self.totals

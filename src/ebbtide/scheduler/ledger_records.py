@@ -74,6 +74,7 @@ class Totals(Struct):
 
     billed_periods: int = 0  # of machines that are gone
     billed_to: dict[str, int] = {}  # the latest machines' shares of those, oldest first: one may be listed again
+    billed_on: dict[str, tuple[str, int]] = {}  # by own host: the token and share of its last machine before those
     launched: int = 0
     failed_boots: int = 0
     orphans: int = 0
