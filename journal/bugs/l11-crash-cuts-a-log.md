@@ -20,5 +20,8 @@ followed. `logs` waits for that commit.
 **Later.** A crash could still lose a minute of lines that nobody had read. [The whole log](../whole-log.md) is now stored. Where a crash on a full
 disk loses lines of the controller's own copy, the log marks the gap. The same file tests both.
 
-**Still open.** Those lines are marked, but they are lost. `tests/known_issues/test_remainders.py` shows it. With both stores on one disk, as after a plain `up`, there is no fix:
-the lines could only take the reserve, which lets the operator delete jobs. A checkpoint store on another disk could take them. That has not been built.
+**Then.** A log for which the record store has no room now goes to the checkpoint store, as `jobs/<job>/log/` (`control/shell/long_logs.py`). A new leader fills each marked gap from there.
+`logs` waits up to 2 s for either step, so what it shows outlasts a crash. This adds no work while the records' disk has room, and otherwise up to two writes of the log a second, for a job whose log is followed.
+
+**Still open.** If neither store can take the lines, as when one disk holds both and has under 8 MiB free, a crash loses them, and the gap is marked. They could only take the reserve that lets the operator
+delete jobs, or be withheld from `logs` just when somebody needs them. `tests/known_issues/test_remainders.py` shows it.

@@ -1,5 +1,6 @@
 """An orderly stop loses no line of a job's log. A crash loses none that was shown."""
 
+import asyncio
 from unittest import mock
 
 import pytest
@@ -10,9 +11,13 @@ from ebbtide.client.splicer import Splicer
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job_events import reports
 from ebbtide.control.core.job_log import TAIL_CHARS
+from ebbtide.control.shell import leader
+from ebbtide.control.shell.long_logs import LongLogs
 from ebbtide.job.printed import STDOUT, Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import LogChunk
+from ebbtide.store.blobs import Space
+from tests.control.served import serving
 from tests.control.world import World
 
 LINES = [f"{number:>999}\n" for number in range(1, 101)]
@@ -223,3 +228,65 @@ def test_lines_that_a_crash_of_the_leader_loses_on_a_full_disk_are_marked_as_mis
     assert not any("missing" in line.text for _, line in world.core.jobs[job].log.lines)
     world.take_over()
     assert sum("had no room" in line.text for _, line in world.core.jobs[job].log.lines) == 1
+
+
+def store_long_logs(world, free_bytes=1 << 30):
+    async def apply(change):
+        change(world.now)
+
+    world.blobs.space = lambda: Space(free_bytes, 1 << 40)
+    asyncio.run(LongLogs(world.core, world.blobs, apply).store())
+    world.flush()
+
+
+@pytest.mark.parametrize("has_room_later", [False, True])
+@pytest.mark.parametrize("is_down_between", [False, True])
+def test_the_checkpoint_store_keeps_the_lines_for_which_the_record_store_has_no_room(is_down_between, has_room_later):
+    job = (world := World()).start()
+    agent, world.core.outbox.spare_bytes = world.agents[world.tasks(job)[0].machine], 0
+    for first in 0, 50:
+        send(world, agent, job, range(first, first + 40))
+        world.core.jobs[job].log.save_lines()
+        send(world, agent, job, range(first + 40, first + 45))  # stored, but not recorded as received
+        store_long_logs(world)
+        for world.blobs.down in is_down_between, False:
+            world.take_over()
+            world.core.outbox.spare_bytes = 1 << 30 if has_room_later and first else 0
+            send(world, agent, job, range(first + 30, first + (42 if world.blobs.down else 50)))
+            world.core.jobs[job].log.save_lines()
+            store_long_logs(world)
+        assert printed(world, job) == LINES[: first + 50] and not world.core.jobs[job].log.has_gap
+    assert len(world.blobs.keys(f"jobs/{job}/log/")) == 2
+    world.take_over()
+    assert not has_room_later or printed(world, job) == LINES
+
+
+def test_a_log_does_not_take_the_last_room_in_the_checkpoint_store(world):
+    job, world.core.outbox.spare_bytes = world.start(), 0
+    send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
+    world.core.jobs[job].log.save_lines()
+    store_long_logs(world, free_bytes=5 << 20)
+    assert not world.blobs.keys(f"jobs/{job}/log/")
+
+
+async def test_lines_that_were_shown_on_a_nearly_full_disk_outlast_a_crash_of_the_leader(tmp_path, monkeypatch):
+    async def shown():
+        return [line["text"] for line in (await rig.ok("GET", "/v1/jobs/plume/logs"))["lines"]]
+
+    def keep(self, *arguments, build=Controller.__init__):
+        build(self, *arguments)
+        cores.append(self)
+
+    cores = []
+    monkeypatch.setattr(Controller, "__init__", keep)
+    monkeypatch.setattr(leader, "_KEPT_FREE_BYTES", 1 << 60)
+    monkeypatch.setattr(leader.LeaderTerm, "_save_logs", mock.AsyncMock())
+    monkeypatch.setattr("ebbtide.control.shell.routes.jobs._STORE_LOG_S", 60, raising=False)
+    async with serving(tmp_path) as rig:
+        job = (await rig.running())["id"]
+        for line in LINES:
+            cores[-1].jobs[job].log.append(0.0, 1, line)
+        assert set(LINES) <= set(before := await shown())
+        await rig.stop(rig.leader.name)
+        await rig.start(rig.leader, leading=True)
+        assert (await shown())[: len(before)] == before

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.control.test_logs import send
+from tests.control.test_logs import send, store_long_logs
 from tests.control.world import World
 from tests.directory.rig import Job
 from tests.known_issues.shown import Shown, expect
@@ -14,15 +14,16 @@ def known(reason):
     return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
 
 
-@known("whole logs would use up the disk's reserve")
-def test_a_crash_of_the_leader_on_a_nearly_full_disk_loses_no_line_of_a_log():
+@known("neither store has room for them")
+def test_a_crash_of_the_leader_on_a_full_disk_that_holds_both_stores_loses_no_line_of_a_log():
     job = (world := World()).start()
     send(world, world.agents[world.tasks(job)[0].machine], job, range(100))
     world.core.outbox.spare_bytes = 0
     world.core.jobs[job].log.save_lines()
-    world.flush()
+    store_long_logs(world, free_bytes=0)
     before = {line.text for _, line in world.core.jobs[job].log.lines}
     world.take_over()
+    store_long_logs(world, free_bytes=0)
     lost = before - {line.text for _, line in world.core.jobs[job].log.lines}
     expect(not lost, f"{len(lost)} lines are lost")
 

@@ -72,6 +72,8 @@ class JobLog:
         self._whole_to = self._newest  # the newest line in the record of the whole log
         self.lines += lines_after(self._notes.tail, self._whole_to)
         self._saved_to = self._newest
+        self._cut_at = self._newest if self.has_gap else -1
+        self.stored_to = -1  # the newest line that this leader has put in the checkpoint store: see `shell.long_logs`
         self._chars = sum(_weight(line) for _, line in self.lines)
         self._last_line = outbox.leader << 32  # so that line numbers from earlier leaders are always lower
 
@@ -181,6 +183,26 @@ class JobLog:
         if self.has_unsaved_lines:
             self._save_notes()
 
+    @property
+    def has_gap(self) -> bool:
+        return any(line.text == _LOST for _, line in self.lines)
+
+    @property
+    def awaits_store(self) -> bool:
+        """Whether it has lines for which the record store had no room, and that no other store has yet."""
+        return self._cut_at > self.stored_to
+
+    def fill_gaps(self, stored: list[NumberedLine]) -> None:
+        """A gap's mark has the number of its last line. Agents send any lines beyond the recorded ones again."""
+        lines, pairs = dict(self.lines), zip([(-1, None), *self.lines], self.lines, strict=False)
+        for first, last in [(before + 1, number) for (before, _), (number, line) in pairs if line.text == _LOST]:
+            lines.update(one for one in stored if first <= one[0] <= last and one[1].text != _LOST)
+            self._saved_to = self._whole_to = min(self._whole_to, first - 1)
+        self.lines, self._chars = deque(sorted(lines.items())), sum(map(_weight, lines.values()))
+        if self._chars > LOG_CHARS:
+            self._trim()
+        self.save_lines()
+
     def restore(self, snapshot: LogSnapshot, resizes: int) -> None:
         """Fills an empty log from the archive. The job has had `resizes` resizes in all."""
         self.lines = deque(snapshot.lines)
@@ -262,6 +284,7 @@ class JobLog:
                 self._save_whole_log()
             else:
                 self._saved_to, (number, line) = self._whole_to, self.lines[-count - 1]
+                self._cut_at = self._newest
                 self._notes.tail.insert(0, (number, LogLine(line.at, None, _LOST)))  # only a new leader sees this
         # The record is encoded later. Copy `sources`, or it would count chunks as received that its tail lacks.
         notes = structs.replace(self._notes, sources=dict(self._notes.sources))

@@ -28,6 +28,7 @@ from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.control.shell.background import BackgroundIO, Resources
 from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections
+from ebbtide.control.shell.long_logs import LongLogs
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
 from ebbtide.control.shell.stopped_jobs import StoppedJobs
@@ -73,6 +74,7 @@ class LeaderTerm:
         self.catalogue = Catalogue(resources.blobs)
         self.scans = ThreadPoolExecutor(_SCANS_AT_ONCE, "catalogue")
         self.copies = ThreadPoolExecutor(_COPIES_AT_ONCE, "origin")
+        self.long_logs = LongLogs(self.core, resources.blobs, self.apply)
         self.upload_sizes = UploadSizes(resources.blobs)
         self.submitting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()  # by job id
         self.open_calls: set[Callable[[Any], None]] = set()  # for each user's request under way, its check; see `gate`
@@ -98,7 +100,7 @@ class LeaderTerm:
         """Returns once this controller is deposed, and raises any other error that ends the term."""
         stopped_jobs = StoppedJobs(self.core, Catalogue(self.resources.blobs), self.now)
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
-        tasks = [asyncio.create_task(part) for part in (*parts, stopped_jobs.run(), *beside)]
+        tasks = [asyncio.create_task(part) for part in (*parts, stopped_jobs.run(), self.long_logs.run(), *beside)]
         self._background.watch_space()
         self._background.tidy_shared_folder()
         try:
@@ -209,6 +211,7 @@ class LeaderTerm:
             with contextlib.suppress(TimeoutError):  # a stop must not wait long for a store that is down
                 async with asyncio.timeout(deadline - time.monotonic()):
                     await stopped_jobs.store(with_ended=True)
+                    await self.long_logs.store()
         except (TimeoutError, BusyError):
             log.warning("the jobs' logs could not be recorded within %g s; only their ends are kept", _SAVE_LOGS_S)
 

@@ -16,6 +16,7 @@ from ebbtide.protocol import api
 _CANCEL_MARGIN_S = 4.0
 T = TypeVar("T")
 
+_STORE_LOG_S = 2.0  # then lines are shown though neither store has taken them
 _NEXT_POLL_S = 2.0
 
 
@@ -36,13 +37,19 @@ async def logs(call: Call) -> api.Logs:
     def has_new_lines() -> bool:
         return bool(lines_after(job.log.lines, after))
 
+    async def stored() -> None:
+        long_logs = call.leader.long_logs
+        await call.leader.until(job.id, lambda: not job.log.awaits_store or long_logs.is_failing, _STORE_LOG_S, 0.05)
+
     deadline = call.now + call.wait_s
     await call.leader.until(job.id, lambda: job.ended or has_new_lines(), call.wait_s)
     await call.leader.until(job.id, lambda: log_ended() or has_new_lines(), deadline - call.now, call.core.tick_s)
+    await stored()  # a new leader may have a gap to fill
     is_over = log_ended()
     lines = lines_after(job.log.lines if job.record.archive is None else (await _whole_log(call, job)).lines, after)
     if lines and job.log.has_unsaved_lines:  # an archived job's copy must write nothing
         await call.leader.apply(lambda _: job.log.save_lines() if call.core.jobs.get(job.id) is job else None)
+        await stored()
     checkpoint = job.work.restorable[0].key if job.work.restorable else ""
     copy, after = job.record.copy.ref.key if job.record.copy else "", lines[-1][0] if lines else after
     return api.Logs([line for _, line in lines], after, is_over, checkpoint, copy, bool(job.attempt.unsavable))
