@@ -8,20 +8,24 @@ from msgspec import msgpack
 
 from ebbtide.control import store_io
 from ebbtide.control.core.job_events import offers, reports
-from ebbtide.control.core.store_requests import FindOffer
+from ebbtide.control.core.store_requests import FindOffer, UpdateArchive
 from ebbtide.job.output import Emitted
 from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import CopyRef
-from ebbtide.store import mapped_files, printed
+from ebbtide.store import directory, mapped_files, printed
+from ebbtide.store.backends import open_blobs
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft, output_key
+from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
 from tests.control.served import serving
+from tests.control.test_archive import archive, delete
 from tests.control.world import World
 from tests.sim.tasks import MemoryBlobs
 from tests.store.test_images import library, noise, rank_of
+from tests.store.test_mapped_files import save
 
 
 def test_no_checkpoint_counts_as_saved_unless_the_leaders_store_has_it(world):
@@ -158,12 +162,54 @@ def test_workers_are_told_for_good_when_a_job_from_a_backup_may_have_run_on(is_c
     assert {order.unnoted for order in orders} == {((saved_at, copied_at),) * is_copied}
 
 
-@pytest.mark.parametrize("is_copied", [True, False])
-def test_a_deletion_is_told_of_the_jobs_that_are_older_than_the_store(world, monkeypatch, is_copied):
-    old, told = world.start(), []
-    world.until(lambda: world.status(old).saved)
-    world.core.store_arrived(world.now * is_copied)
-    monkeypatch.setattr(mapped_files, "release", lambda _, __, older: told.append([ref.job for ref in older]) or [])
-    world.coordinator(world.start()).ends_at = 3
-    world.until(lambda: told, 600)
-    assert told == [[world.core.jobs[old].full_id] * is_copied]
+def cancelled_with(world, files):
+    """A job that has been cancelled after a checkpoint whose rank maps these files."""
+    job = world.core.jobs[world.submit()]
+    job.record.checkpoints = [ref := save(world.blobs, job.full_id, files)]
+    world.commands.cancel(world.now, world.key(), job.id)
+    return job.id, ref
+
+
+def erase(world, job):
+    delete(world, job)
+    world.until(lambda: not world.blobs.keys(f"jobs/{job}/"), 60)
+
+
+@pytest.mark.parametrize("also_late", ["nothing", "archive/", "jobs/{}/ended-", "jobs/{}/state/"])
+@pytest.mark.parametrize("is_archived", [True, False])
+def test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_a_cancelled_job(
+    world, tmp_path, is_archived, also_late
+):
+    world.blobs = open_blobs(directory.create(tmp_path / "store"))
+    old, ref = cancelled_with(world, files := [library(tmp_path / "libmpi.so", b"code")])
+    if is_archived:
+        archive(world, old)
+    else:
+        world.hold = UpdateArchive
+    late = "mapped/users/", also_late.format(old)
+    stored = [key for folder in ("mapped/", "archive/", "jobs/") for key in world.blobs.keys(folder)]
+    on_their_way = {key: bytes(world.blobs.get(key)) for key in stored if key.startswith(late)}
+    world.blobs.delete(list(on_their_way))
+    world.run(1)
+    world.core.store_arrived(world.now)
+    world.run(1)
+    for _ in range(2):
+        erase(world, cancelled_with(world, files)[0])
+    for key, data in on_their_way.items():
+        world.blobs.put(key, [data])
+    assert is_all_there(world.blobs, ref)
+    erase(world, old)
+    assert also_late == "archive/" or not world.blobs.keys("mapped/")
+
+
+def test_a_leader_reads_the_older_jobs_once_for_each_copy_of_the_store(world, tmp_path, monkeypatch):
+    _, ref = cancelled_with(world, [library(tmp_path / "libmpi.so", b"code")])
+    monkeypatch.setattr(mapped_files, "enter_again", lambda _, ref: read.append(ref))
+    world.run(1)
+    for arrived_at in 1.0, world.now, world.now + 0.5:
+        read = []
+        world.core.store_arrived(arrived_at)
+        world.run(1)
+        for _ in range(2):
+            erase(world, cancelled_with(world, [library(tmp_path / "libown.so", b"own")])[0])
+        assert read == [ref] * (arrived_at > 1.0)

@@ -11,7 +11,6 @@ from ebbtide.cluster import ClusterConfig, ConfigError, configure
 from ebbtide.runtime.actions import StorePart
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.mapped_files import store_for_all_jobs
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.servers.garage import disk_state
@@ -78,16 +77,6 @@ def test_a_worker_that_outlasts_its_deleted_job_keeps_no_libraries_in_the_store(
     store_for_all_jobs(blobs, "deleted", files)
     erase(blobs, "other")
     expect(not (left := blobs.keys("mapped/")), f"with no job left, the store has {len(left)} objects of libraries")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="the leader has no record of an archived job's checkpoint")
-def test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_an_archived_job(tmp_path):
-    blobs, files = open_blobs(directory.create(tmp_path / "store")), [library(tmp_path / "libmpi.so", b"code")]
-    cancelled = save(blobs, "cancelled", files)
-    blobs.delete(blobs.keys("mapped/users/"))
-    save(blobs, "new", files)
-    erase(blobs, "new")
-    expect(is_all_there(blobs, cancelled), "its libraries are gone")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="obstore can neither list nor delete versions")

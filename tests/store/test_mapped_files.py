@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from ebbtide.control import store_io
-from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, Unneeded
+from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, OlderJobs, Unneeded
 from ebbtide.runtime.store_io import _Upload
 from ebbtide.store import directory, mapped_files
 from ebbtide.store.backends import open_blobs
@@ -42,7 +42,7 @@ def save(blobs, job, files):
 
 def erase(blobs, job, older=()):
     """As the controller does."""
-    if isinstance(listed := store_io.perform(blobs, ListUnneeded(job, None, 1, older=older)), Unneeded):
+    if isinstance(listed := store_io.perform(blobs, ListUnneeded(job, None, 1, older=OlderJobs(1.0, older))), Unneeded):
         store_io.perform(blobs, DeleteKeys(listed.keys))
 
 

@@ -1,15 +1,19 @@
 """Carries out the core's requests to the checkpoint store. Calls block, so a live controller makes them in threads."""
 
+import math
 import secrets
 from collections.abc import Callable
-from itertools import islice
+from itertools import chain, islice
 
 from msgspec import structs
 
 from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.archive.formats import Entry
 from ebbtide.control.core import store_requests as requests
 from ebbtide.control.core.outbox import Adopt, Discard, Fence, StoreRequest
 from ebbtide.control.core.store_reach import ProbeStore
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.api import sortable
 from ebbtide.store import mapped_files, markers
 from ebbtide.store.arrival import has_arrived
 from ebbtide.store.blobs import Blobs, BlobsError, DeniedError
@@ -64,15 +68,19 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.Measure(job):
             return requests.Usage(sum(blobs.sizes(f"jobs/{job}/").values()))
         case requests.ListUnneeded(job, None):
-            mapped_files.release(blobs, job, request.older)
-            return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0)
+            _, entered_before = _release_libraries(blobs, job, request.older)
+            return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0, entered_before)
         case requests.ListUnneeded(job, int(keep_from), _, imageless, attempt):
             sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
             keys = {*store.obsolete(keep_from), *Catalogue(blobs).out_of_date(sizes, attempt)}
+            entered_before = math.inf
             if imageless:
-                keys |= {*store.left_by_images(imageless), *mapped_files.release(blobs, job, request.older)}
+                keys.update(store.left_by_images(imageless))
+                notes, entered_before = _release_libraries(blobs, job, request.older)
+                keys.update(notes)
                 keys.update(() if imageless[0].has_failed else release_removed(blobs, job))
-            return requests.Unneeded(sorted(keys), sum(sizes.values()) - sum(sizes.get(key, 0) for key in keys))
+            kept_bytes = sum(size for key, size in sizes.items() if key not in keys)
+            return requests.Unneeded(sorted(keys), kept_bytes, entered_before)
         case requests.DeleteKeys(keys):
             blobs.delete(keys)
         case requests.UpdateArchive(record, add, remove):
@@ -95,3 +103,20 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case _:
             raise TypeError(f"no such request: {request!r}")
     return None
+
+
+def _release_libraries(blobs: Blobs, job: str, older: requests.OlderJobs | None) -> tuple[list[str], float]:
+    """First enters the older jobs as users of theirs. Returns the job's notes, and `Unneeded.entered_before`."""
+    if older is None or not blobs.keys(f"jobs/{job}/{mapped_files.PACKS}"):
+        return mapped_files.release(blobs, job), math.inf
+    catalogue, heir = Catalogue(blobs), None
+    archived = catalogue.by_submission(older.archive, sortable(older.before)) if older.archive else ()
+    try:
+        for one in chain[CheckpointRef | Entry](older.checkpoints, archived):
+            if (heir := one.full_id if isinstance(one, Entry) else one.job) != job:
+                for ref in catalogue.resume_points(one) if isinstance(one, Entry) else [one]:
+                    mapped_files.enter_again(blobs, ref)
+            heir = None
+    except DamagedError:  # with no heir, it is the catalogue that cannot be read
+        return mapped_files.release(blobs, job, heir, deletes=heir is not None), math.inf
+    return mapped_files.release(blobs, job, deletes=older.is_complete), older.before if older.is_complete else math.inf

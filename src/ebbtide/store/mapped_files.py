@@ -15,7 +15,6 @@ import secrets
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
-from functools import cache, partial
 from itertools import accumulate
 
 from ebbtide.job.spec import CheckpointRef
@@ -55,23 +54,22 @@ def store_for_all_jobs(blobs: Blobs, job: str, files: Iterable[MappedFile]) -> d
     return spans
 
 
-def release(blobs: Blobs, job: str, older: Sequence[CheckpointRef] = ()) -> list[str]:
+def release(blobs: Blobs, job: str, heir: str | None = None, deletes: bool = True) -> list[str]:
     """For a job that never runs again. It may be repeated, or pause anywhere for any time.
 
-    The store may be a copy that still lacks the entries of the jobs with `older` checkpoints, so those are read too.
+    The store may be a copy that still lacks some entries. Then `heir` is a job that may need any pack, and takes
+    over those that have no user. If not even such a job is known, `deletes` is false.
 
     Returns the job's own notes of its packs, which may be deleted now.
     """
-    notes, streams_of = blobs.keys(f"jobs/{job}/{PACKS}"), cache(partial(_streams_of, CheckpointReader(blobs)))
-    for key in notes:
+    for key in (notes := blobs.keys(f"jobs/{job}/{PACKS}")):
         pack = key.removeprefix(f"jobs/{job}/")
         # Only what is listed before the pack is closed is deleted, since its writer might not have opened it yet.
         objects = [one for one in blobs.keys(f"{pack.rpartition('/')[0]}/") if one.startswith(f"{pack}.")]
         blobs.delete([entry := _users(pack) + job, entry + COPY_SUFFIX])
-        if _has_user(blobs, pack):
+        if not deletes or _has_user(blobs, pack):
             continue
-        needing = (ref.job for ref in older if (streams := streams_of(ref)) is None or pack in streams)
-        if heir := next((other for other in needing if other != job), None):
+        if heir:
             _enter(blobs, heir, pack)
             continue
         blobs.delete([pack + _OPEN])
@@ -80,12 +78,13 @@ def release(blobs: Blobs, job: str, older: Sequence[CheckpointRef] = ()) -> list
     return notes
 
 
-def _streams_of(reader: CheckpointReader, ref: CheckpointRef) -> set[str] | None:
-    """The keys of those that the checkpoint's images need, or None if that cannot be read."""
-    with suppress(DamagedError):
-        images = (extent for extent in reader.manifest(ref).extents if extent.kind == "image")
-        return {span.key for image in images for span in spans_in(reader, image)}
-    return None
+def enter_again(blobs: Blobs, ref: CheckpointRef) -> None:
+    """Writes any entries that the store lacks for this checkpoint's packs. It may raise `DamagedError`."""
+    reader = CheckpointReader(blobs)
+    images = (extent for extent in reader.manifest(ref).extents if extent.kind == "image")
+    for pack in sorted({span.key for image in images for span in spans_in(reader, image)}):
+        if pack.startswith(PACKS) and not any(holds(blobs, _users(pack) + ref.job + end) for end in ("", COPY_SUFFIX)):
+            _enter(blobs, ref.job, pack)
 
 
 def scrub_entries(scrub: Scrub, blobs: Blobs, job: str) -> None:

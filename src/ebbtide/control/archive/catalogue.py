@@ -19,6 +19,7 @@ from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
+from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import ENDED, list_position, sortable
 from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
@@ -53,6 +54,11 @@ class Catalogue:
         """The entries in order of submission, up to the `list_position` `before`."""
         rows = self._tree.scan(view.root, "submitted/", stop=before, backwards=backwards)
         return (_decode_entry(value) for _, value in _shown(view, rows))
+
+    def resume_points(self, entry: Entry) -> list[CheckpointRef]:
+        """The job's newest checkpoint, if it has one from which it may run again."""
+        refs = [] if entry.summary.state == "completed" else _record_of(self.load(entry)).checkpoints[-1:]
+        return [ref for ref in refs if not ref.final]
 
     def largest_first(self, view: View) -> Iterator[Entry]:
         return self._entries(view, self._tree.scan(view.root, "size/", backwards=True))

@@ -36,7 +36,7 @@ from ebbtide.control.archive.formats import (
 )
 from ebbtide.control.core import records as stored
 from ebbtide.control.core.callers import OPERATOR, Caller
-from ebbtide.control.core.garbage import RETRY_S, GarbageCollector, OlderCheckpoints
+from ebbtide.control.core.garbage import RETRY_S, FindOlderJobs, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.outbox import Outbox
@@ -247,7 +247,7 @@ class Archiver:
             self._ready, self._leaving = self._ready | self._leaving, {}
             self._in_flight, self._retry_at = None, now + RETRY_S
 
-    def advance(self, now: float, erasing: Iterable[str], older: OlderCheckpoints) -> None:
+    def advance(self, now: float, erasing: Iterable[str], older: FindOlderJobs) -> None:
         """Call it only within a step, since it seals the outbox. `erasing` are deleted jobs that may have objects."""
         if self._updated:
             self._record_update(now, self._updated)

@@ -175,6 +175,7 @@ class Controller:
         )
         self._store_request_ended = self._logs_saved = False
         self._counted_at_pass = -1
+        self._entered_before = 0.0  # the `OlderJobs.before` whose jobs are known to be entered
         self._launch_specs: dict[str, LaunchSpec] = {}  # kept, since issuing credentials is slow
         self._ticked_at = self._clock_sealed_at = self._clock_recorded_at = now
         self._take_over(now, specs, loaded)
@@ -259,6 +260,8 @@ class Controller:
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
+                    if isinstance(outcome, store_requests.Unneeded) and outcome.entered_before < math.inf:
+                        self._entered_before = outcome.entered_before
                     self.archiver.sweeps.done(now, request, outcome)
                     self.retention.erasures.done(now, request, outcome)
                     self.retention.late_writes.erasures.done(now, request, outcome)
@@ -293,9 +296,12 @@ class Controller:
         jobs = [job.id for job in self.active.values() if job.restarts.awaits_checkpoint and not job.is_stopped]
         return f"the checkpoint store may be half copied: it lacks saved work of {', '.join(jobs)}" if jobs else None
 
-    def _older_checkpoints(self) -> tuple[CheckpointRef, ...]:
-        older = (job for job in self.jobs.values() if job.submitted.submitted_at < self._context.store.arrived_at)
-        return tuple(ref for job in older if not job.work.is_final for ref in job.record.checkpoints[-1:])
+    def _older_jobs(self) -> store_requests.OlderJobs | None:
+        if (arrived_at := self._context.store.arrived_at) in (0.0, self._entered_before):
+            return None
+        older = (job for job in self.jobs.values() if job.submitted.submitted_at < arrived_at)
+        refs = tuple(ref for job in older if not job.work.is_final for ref in job.record.checkpoints[-1:])
+        return store_requests.OlderJobs(arrived_at, refs, self.archiver.view(), not self.archiver.record.missing)
 
     def stored_bytes(self) -> int:
         return self.archiver.totals.stored_bytes + self.storage.total_bytes()
@@ -419,8 +425,8 @@ class Controller:
             self._lose_machine(now, machine)
         for machine in actions.power_off:
             self.agents.release(machine)
-        self.archiver.advance(now, self.retention.erasing, self._older_checkpoints)
-        self.retention.advance(now, self._older_checkpoints)
+        self.archiver.advance(now, self.retention.erasing, self._older_jobs)
+        self.retention.advance(now, self._older_jobs)
         self.storage.advance(now)
         self._store_request_ended = False
         if not self._roll_calls.holds_orders(now):

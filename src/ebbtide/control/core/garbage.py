@@ -13,13 +13,12 @@ from itertools import islice
 from msgspec import structs
 
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, Outcome, Unneeded
-from ebbtide.job.spec import CheckpointRef
+from ebbtide.control.core.store_requests import DeleteKeys, Failed, ListUnneeded, OlderJobs, Outcome, Unneeded
 
 RETRY_S = 5.0
 _AT_ONCE = 4
 
-OlderCheckpoints = Callable[[], tuple[CheckpointRef, ...]]  # gives `ListUnneeded.older`
+FindOlderJobs = Callable[[], OlderJobs | None]  # gives `ListUnneeded.older`
 
 
 class GarbageCollector:
@@ -42,7 +41,7 @@ class GarbageCollector:
         self._waiting.pop(job, None)
         self._in_flight.pop(job, None)
 
-    def advance(self, now: float, older: OlderCheckpoints) -> None:
+    def advance(self, now: float, older: FindOlderJobs) -> None:
         if now < self._paused_until:
             return
         due = (listing for due_at, listing in self._waiting.values() if now >= due_at)

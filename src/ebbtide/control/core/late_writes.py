@@ -7,7 +7,7 @@ The job's folder is therefore emptied twice more. No later job has that folder, 
 import heapq
 
 from ebbtide.control.archive.formats import ErasedRecord
-from ebbtide.control.core.garbage import GarbageCollector, OlderCheckpoints
+from ebbtide.control.core.garbage import FindOlderJobs, GarbageCollector
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.store_requests import ListUnneeded
 
@@ -27,7 +27,7 @@ class LateWrites:
         if now < until:
             self._schedule(job, sorted({min(now + FIRST_LOOK_S, until), until}))
 
-    def advance(self, now: float, older: OlderCheckpoints) -> None:
+    def advance(self, now: float, older: FindOlderJobs) -> None:
         while self._due and self._due[0][0] <= now:
             self.erasures.add(ListUnneeded(heapq.heappop(self._due)[1]), now)
         self.erasures.advance(now, older)

@@ -17,7 +17,7 @@ from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.agents import LingeringTasks
 from ebbtide.control.core.ages import Ages
 from ebbtide.control.core.archiver import LINGER_S, Archiver
-from ebbtide.control.core.garbage import RETRY_S, GarbageCollector, OlderCheckpoints
+from ebbtide.control.core.garbage import RETRY_S, FindOlderJobs, GarbageCollector
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.late_writes import LateWrites
 from ebbtide.control.core.outbox import Outbox
@@ -79,7 +79,7 @@ class Retention:
         self._outbox.note("forgotten", job=job.id)
         self._erase(now, job.id)
 
-    def advance(self, now: float, older: OlderCheckpoints) -> None:
+    def advance(self, now: float, older: FindOlderJobs) -> None:
         if self._emptied and now >= self._recheck_at:
             self._recheck_at = now + _CHECK_EVERY_S
             for job in [job for job in self._emptied if job not in self._last_pass and self._is_quiet(now, job)]:

@@ -3,6 +3,8 @@
 The shell passes each request to `control.store_io.perform`, and the outcome to `Controller.store_request_done`.
 """
 
+import math
+
 from msgspec import Struct
 
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, StoredJob, View
@@ -56,6 +58,15 @@ class FindCode(StoreRequest, frozen=True):
     checksum: str
 
 
+class OlderJobs(Struct, frozen=True):
+    """The jobs from before the store came to its place. A copy may not have brought their entries in `mapped/` yet."""
+
+    before: float  # they were submitted before this time
+    checkpoints: tuple[CheckpointRef, ...] = ()  # the newest of each that is in the records, and may run again
+    archive: View | None = None
+    is_complete: bool = True  # the archive misses no job
+
+
 class ListUnneeded(StoreRequest, frozen=True):
     """Lists an ended job's checkpoints before iteration `keep_from`, or all its objects if that is None.
 
@@ -67,7 +78,7 @@ class ListUnneeded(StoreRequest, frozen=True):
     serial: int = 0  # tells this listing from others of the same job
     imageless: tuple[CheckpointRef, ...] = ()  # all its checkpoints, if it can never run again and so needs no image
     attempt: int = 0  # as in its record
-    older: tuple[CheckpointRef, ...] = ()  # of other jobs, from before the store came here: see `mapped_files.release`
+    older: OlderJobs | None = None  # until they are all known to be entered as the users of their libraries
 
 
 class Unneeded(Struct, frozen=True):
@@ -75,6 +86,7 @@ class Unneeded(Struct, frozen=True):
 
     keys: list[str]
     kept_bytes: int
+    entered_before: float = math.inf  # `OlderJobs.before`, if all those jobs have been entered
 
 
 class DeleteKeys(StoreRequest, frozen=True):
