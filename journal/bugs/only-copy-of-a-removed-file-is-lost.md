@@ -12,10 +12,11 @@ The next attempt puts it back, or beside its name if that is taken. Meanwhile `r
 
 A job that is submitted `--from` a stopped one gets its own copies of those files, and puts them back.
 
-A file that does not fit in the store is still in the journal. If that is on the machine's own disk, the worker also makes a spare copy on the file's disk, and the log says where.
+A file that does not fit in the store is still in the journal. The worker also makes a spare copy on the file's disk, and the log says where.
 It lies in the highest folder that the job can write, since in the file's own folder it would show in the job's listings, and fail its `rmdir`.
+At first it made none if the journal was in a shared folder. But `--from` reads no journal, so it did not put such a file back; that was seen once on a cluster, and then reproduced in a test. With a full store, a removal now costs that copy on any cluster.
 
-**Left.** With no shared folder, no room in the store, and no room or higher folder on its own disk, the file is only in the machine's journal, and the job's log says so.
+**Left.** With no room in the store, and no room or higher folder on its own disk, the file is only in the journal, and the job's log says so. Only `resume` then puts it back, and with no shared folder it is lost with the machine.
 No place that outlasts the machine is left, so the only cure is to refuse the removal. Waiting for room hung a job that deleted files to make some.
 `delete` takes the stored copy with the rest of the job.
 

@@ -1,11 +1,18 @@
 # Private mode misses a write through another hard link
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model). With no shared folder, rank 0 made a hard link to a shipped file and wrote by the new name. Rank 1 then read the old contents by the first name, and the job completed.
 
 **Cause.** A rank's notes are kept by name, and a write is noted only under the name that it has used.
 
-**Left.** No fix has been tried. A write would have to be noted, and announced, under every name that the file has in the rank's tree.
+The same happened with a file that was shipped with two names, and the other way round: a rank read by its own link what another had written by the first name.
 
-**Test.** `tests/known_issues/test_private_directories.py`.
+**Fix.** A write, a change of attributes and a lock are noted under every name that the file has in the rank's tree (`directory/hard_links.py`), and a program announces each of those names.
+A rank that has made a link needs every other rank's writes to the first name, until it removes one of the two.
+
+**Cost.** Noting a write in private mode took 35 to 38 µs of processor time against 26 to 32 in a Python job, and 39 to 50 against 35 to 39 in a program (three runs each, without the tracer, on a busy host).
+A rank lists its whole tree once on each worker, if it uses a file that has several names.
+A rename by another rank over the first name counts as a write, though it would leave the link as it is. Such a job goes on in shared mode, or with no shared folder stops by name.
+
+**Test.** `test_a_rank_needs_a_file_that_another_has_written_through_a_new_link` and the next three, in `tests/directory/test_private_mode.py`. The tester's program now stops by name.

@@ -6,6 +6,7 @@ import struct
 import subprocess
 import sys
 import threading
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -14,6 +15,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.control.core.outbox import Fence
 from ebbtide.control.core.store_requests import DeleteKeys
 from ebbtide.control.store_io import perform
+from ebbtide.directory.elsewhere import Elsewhere
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.origin import copy_states
@@ -545,3 +547,76 @@ def test_anothers_lock_is_not_stale_because_the_job_has_once_taken_it(tmp_path, 
     lock.mkdir()
     job.restart()
     assert job.workers[0].stale_files() == []
+
+
+def test_no_offered_copy_is_left_once_a_later_attempt_has_undone_the_file(tmp_path):
+    (outside := tmp_path / "outside").mkdir()
+    (job := Job(tmp_path)).ranks[0].write(progress := outside / "progress", b"1")
+    job.save()
+    job.ranks[0].write(progress, b"2")
+    job.ranks[0].late = []
+    with suppress(InterruptedError):
+        job.ranks[0].write(progress, b"3")
+    paused = job.workers
+    job.restart(zombies=True)
+    assert (outside / "progress.job").read_bytes() == b"1"
+    job.workers += paused  # so that they end with the rest
+    job.restart()
+    assert job.ranks[0].read(progress) == b"1"
+    assert job.ranks[0].list(outside) == ["progress"]
+
+
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("end", ["copied back", "written anew", "written anew after a save"])
+def test_an_offered_copy_goes_once_the_job_is_past_it_unless_it_has_been_edited(tmp_path, home, end, is_edited):
+    (job := Job(tmp_path)).ranks[0].write(data := home / "data", b"tuesday")
+    data.write_bytes(b"a stranger's")
+    job.restart()
+    if end == "copied back":
+        shutil.copy2(home / "data.job", data)
+    if is_edited:
+        status = (copy := home / "data.job").stat()
+        copy.write_bytes(b"MONDAY")
+        os.utime(copy, ns=(status.st_atime_ns, status.st_mtime_ns))
+    if end == "written anew after a save":
+        job.save()
+    job.restart()
+    if end != "copied back":
+        job.ranks[0].write(data, b"tuesday")
+    assert job.ranks[0].list(home) == ["data", *["data.job"] * is_edited]
+
+
+def test_a_job_that_starts_from_another_gets_back_a_file_for_which_the_store_had_no_room(tmp_path, home, monkeypatch):
+    def refuse(*_):
+        raise StoreFullError("it is full")
+
+    job, before = Job(tmp_path), contents(home)
+    job.save()
+    monkeypatch.setattr("ebbtide.directory.notices.keep_removed", refuse)
+    monkeypatch.setattr("ebbtide.directory.notices.folder_for_spare", lambda _: bytes(tmp_path))
+    job.ranks[0].remove(home / "data")
+    origin = job.store.manifest(copy_states(job.store.blobs, job.ref, "new", "upload", False, ran_on="job"))
+    remove_tree(tmp_path / "shared/job")  # the new job has a journal of its own
+    job.store.erase()
+    job.restart(trees=origin.trees)
+    assert contents(home) == before and not job.workers[1].stale_files()
+
+
+@pytest.mark.parametrize("made", ["before the record", "before the call"])
+@pytest.mark.parametrize("removed", ["before the undo", "during the undo"])
+def test_a_folder_that_another_job_makes_just_then_and_removes_again_is_not_stale(tmp_path, made, removed, monkeypatch):
+    def after(owner, name, action):
+        def both(*arguments, own=getattr(owner, name)):  # noqa: B008
+            monkeypatch.setattr(owner, name, own)
+            return own(*arguments), action()
+
+        monkeypatch.setattr(owner, name, both)
+
+    job, results = Job(tmp_path, ranks=1), tmp_path / "results"
+    after(Elsewhere, "announce" if made == "before the record" else "check_lease", results.mkdir)
+    with pytest.raises(FileExistsError):
+        job.ranks[0].mkdir(results)
+    results.rmdir() if removed == "before the undo" else after(Elsewhere, "_undo", results.rmdir)
+    job.restart()
+    job.ranks[0].mkdir(results)
+    job.ranks[0].write(results / "own", b"own")

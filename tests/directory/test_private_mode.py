@@ -13,9 +13,10 @@ import pytest
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.first_makers import NOBODY, FirstMakers, Maker
 from ebbtide.directory.sharing import find_clash
-from ebbtide.directory.shipped import SHIPPED_AT
+from ebbtide.directory.shipped import MIRRORED_AT, SHIPPED_AT
 from ebbtide.rank.intentions import IMPORT_FLAG, MODULE_MARK, NAMESPACE_MARK
 from ebbtide.snapshot.file_events import Lock, NotYet, Read
+from ebbtide.snapshot.stand_in import MISSED
 from tests.directory.rig import ANEW, Job
 
 
@@ -494,3 +495,107 @@ def test_a_file_that_a_program_holds_in_a_rare_way_is_not_taken_for_closed(tmp_p
         holder == "O_PATH" and os.close(held)
     job.ranks[0].write("restart", b"2")
     assert job.clash() == (None if holder == "nothing" else "rank 1 needs 'restart', which rank 0 wrote")
+
+
+def test_a_rank_needs_a_file_that_another_has_written_through_a_new_link(tmp_path):
+    job = Job(tmp_path, "private", shipped={"field": b"old"}, has_steps=False)
+    job.ranks[0].link("field", "alias")
+    job.ranks[0].overwrite("alias", b"new")
+    assert job.ranks[1].read("field") == b"new" or job.clash()
+
+
+def go_on(job, how):
+    if how == "restored":
+        job.save()
+        job.restart()
+    elif how == "moved":
+        job.move(0)
+    job.step()
+
+
+@pytest.mark.parametrize("how", ["stepped", "restored", "moved"])
+@pytest.mark.parametrize("name", ["input", "mesh"])
+@pytest.mark.parametrize("writer", [0, 1])
+def test_a_write_by_one_name_of_a_file_is_needed_by_a_later_reader_of_another(job, writer, name, how):
+    job.ranks[0].mkdir("draft")
+    job.ranks[0].link(name, "draft/alias")
+    job.ranks[0].rename("draft", "done")
+    go_on(job, how)
+    assert job.clash() is None
+    job.ranks[writer].overwrite(name if writer else "done/alias", b"new")
+    job.ranks[1 - writer].read("done/alias" if writer else name)
+    assert name in job.clash()
+
+
+@pytest.mark.parametrize("size", [1, 5 << 20])
+def test_so_is_a_write_to_a_file_that_was_shipped_with_two_names(tmp_path, size):
+    (tmp_path / "code").mkdir()
+    (tmp_path / "code/field").write_bytes(bytes(size))
+    os.link(tmp_path / "code/field", tmp_path / "code/alias")
+    job = Job(tmp_path, "private", has_steps=False, shipped_at=MIRRORED_AT)
+    job.ranks[1].read("field")
+    job.ranks[0].overwrite("alias", b"new")
+    assert job.clash() is None
+    job.ranks[1].read("field")
+    assert "field" in job.clash()
+
+
+@pytest.mark.parametrize("how", ["stepped", "restored", "moved"])
+def test_links_are_no_need_once_they_are_parted_or_while_nobody_writes(job, how):
+    for rank, calls in job.ranks.items():
+        calls.link("mesh", f"mesh-{rank}")
+        calls.write(f"own-{rank}", b"own")
+        calls.link(f"own-{rank}", f"latest-{rank}")
+    job.ranks[0].link("input", "backup")
+    go_on(job, how)
+    job.ranks[0].remove("backup")
+    job.step()
+    job.ranks[0].write("backup", b"another file")
+    job.ranks[1].overwrite("input", b"new")
+    for rank, calls in job.ranks.items():
+        calls.read(f"mesh-{rank}")
+        calls.append(f"latest-{rank}", b"more")
+    job.step()
+    job.ranks[2].remove("mesh")
+    assert job.clash() is None
+
+
+@pytest.mark.parametrize("flags", [ANEW, ANEW & ~os.O_WRONLY | os.O_RDWR])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path, flags, is_removed):
+    job = Job(tmp_path, "private", has_steps=False)
+    for rank, calls in [*job.ranks.items()] * 10:
+        calls.write("scratch", b"%d" % rank, flags)
+        calls.read("scratch")
+        is_removed and calls.remove("scratch")
+    assert job.clash() is None
+
+
+@pytest.mark.parametrize("meanwhile", ["a message", "waiting", "a restore"])
+def test_a_program_needs_the_others_version_of_its_scratch_file_if_it_may_expect_that(tmp_path, meanwhile):
+    job = Job(tmp_path, "private", has_steps=False)
+    for calls in job.ranks.values():
+        calls.write("turn", b"mine")
+    if meanwhile == "a message":
+        job.ranks[0].files.count_received = lambda: 1
+    elif meanwhile == "a restore":
+        go_on(job, "restored")
+    for _ in range(20 if meanwhile == "waiting" else 1):
+        job.ranks[0].read("turn")
+    assert "turn" in find_clash((worker.uses() for worker in job.workers), in_mid_step=meanwhile == "waiting").cause
+
+
+@pytest.mark.parametrize("use", ["exists", "list", "write"])
+def test_a_programs_short_lived_file_is_needed_by_a_rank_that_may_meet_it(tmp_path, use):
+    owner, other, _ = (job := Job(tmp_path, "private", has_steps=False)).ranks.values()
+    owner.write("busy", b"")
+    {"exists": lambda: other.exists("busy"), "list": other.list, "write": lambda: other.write("busy", b"kept")}[use]()
+    owner.remove("busy")
+    assert "busy" in job.clash()
+
+
+def test_the_tracers_own_notes_are_no_need(tmp_path):
+    job = Job(tmp_path, "private", has_steps=False)
+    for calls in job.ranks.values():
+        calls.symlink("/dev/null/none", f"{MISSED}removed-0123")
+    assert job.clash() is None

@@ -151,3 +151,11 @@ def test_a_rollback_undoes_the_stores_into_a_mapped_outside_file(tmp_path):
     store_into_a_map(job := Job(tmp_path), table, 0)
     job.restart()
     assert table.read_bytes() == old
+
+
+@pytest.mark.xfail(strict=True, raises=FileNotFoundError, reason="nothing shows that another has found the folder")
+def test_a_rollback_leaves_an_empty_folder_that_another_job_is_about_to_use(tmp_path):
+    (job := Job(tmp_path)).ranks[0].mkdir(results := tmp_path / "results")
+    results.mkdir(exist_ok=True)
+    job.restart()
+    (results / "other").touch()

@@ -20,20 +20,3 @@ def test_a_folder_has_the_same_time_for_every_rank(job):
     os.utime(job.ranks[0].cwd, (1, 1))  # as if its `mkdir` had come at another time than the others' start
     assert all(calls.exists(".") for calls in job.ranks.values())
     assert len({os.stat(calls.cwd).st_mtime for calls in job.ranks.values()}) == 1 or job.clash()
-
-
-@pytest.mark.xfail(reason="a write is noted only under the name that it has used", strict=True, raises=AssertionError)
-def test_a_rank_needs_a_file_that_another_has_written_through_a_new_link(tmp_path):
-    job = Job(tmp_path, "private", shipped={"field": b"old"}, has_steps=False)
-    job.ranks[0].link("field", "alias")
-    job.ranks[0].overwrite("alias", b"new")
-    assert job.ranks[1].read("field") == b"new" or job.clash()
-
-
-@pytest.mark.xfail(reason="a program's notes do not count its messages", strict=True, raises=AssertionError)
-def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path):
-    job = Job(tmp_path, "private", has_steps=False)
-    for rank, calls in job.ranks.items():
-        calls.write("scratch", b"%d" % rank)
-        calls.read("scratch")
-    assert job.clash() is None

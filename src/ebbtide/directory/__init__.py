@@ -12,6 +12,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     shipped.py         the files that the job was submitted with, from which every tree begins
     attempts.py        a folder for each attempt, and the fence against the older ones
     noting.py          private mode: notes how a rank uses each name
+    hard_links.py      private mode: finds a file's other names
     sharing.py         private mode: decides from those notes that a rank needs another rank's file
     first_makers.py    private mode: settles which rank has made a folder first
     reservations.py    private mode: makes a look for a folder wait for a rank that is about to make it

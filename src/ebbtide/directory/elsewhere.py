@@ -16,7 +16,7 @@ import stat
 import sys
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -40,6 +40,7 @@ from ebbtide.directory.putting_back import (
     put_beside,
     set_access,
     sync_with_folders,
+    take_back,
 )
 from ebbtide.directory.records import Record
 from ebbtide.directory.undoing import Undoing, is_locked
@@ -129,7 +130,7 @@ class Elsewhere:
 
     def _settle_refused(self) -> None:
         for path, record in sorted(self._undoing.refused.items(), reverse=True):
-            if not record.has("renamed") and self._cede(record.was()):
+            if not (record.has("renamed") or record.has("linked")) and self._cede(record.was()):
                 continue
             self._mark_stale(record.was(), is_plain=not (record.has("linked") or path in self._undoing.unsafe))
             with suppress(OSError):  # the record stays, and so does the store's copy of a removed file
@@ -142,12 +143,17 @@ class Elsewhere:
         An empty one is theirs only if the journal has tried to remove it, so that they must have used it meanwhile.
         """
         path = wanted.path
-        if not wanted.mode and stat.S_ISDIR(state_of(path).mode):
-            records = self.journal.parents[1].glob(f"*/{FENCED}/*/{Record(self.journal, path).folder.name}*")
-            with suppress(OSError):
-                if (any(records) or os.listdir(path)) and not any(one.startswith(path + b"/") for one in self.stale):
+        try:
+            if not wanted.mode and stat.S_ISDIR(os.lstat(path).st_mode) and not is_below_a_link(path):
+                is_used = any(self._older_records(path, "*")) or os.listdir(path)
+                if is_used and not any(one.startswith(path + b"/") for one in self.stale):
                     self._ceded.add(path)
+        except OSError as error:  # another job's rollback may have just removed it
+            return isinstance(error, FileNotFoundError) and path not in self._undoing.unsafe
         return path in self._ceded
+
+    def _older_records(self, path: bytes, pattern: str) -> Iterator[Path]:
+        return self.journal.parents[1].glob(f"*/{FENCED}/*/{Record(self.journal, path).folder.name}{pattern}")
 
     def takes_back(self, path: bytes) -> bool:
         """Whether this `mkdir` is the first of a ceded folder, and so must succeed as it did before the rollback."""
@@ -211,6 +217,8 @@ class Elsewhere:
         spoiled = {inode for path, inode in linked.items() if inode and path in self.stale}
         for path in (path for path in linked.keys() - self.stale.keys() if state_of(path).inode in spoiled):
             self._mark_stale(Entry(path), is_plain=False)
+        for state in (state for state in states if state.path not in self.stale):  # or the job would list the copy
+            take_back(plain_id(self._notices.job), state, contents_of(state.path))
         changed = [state for state in saved if not state.is_only_held]
         apart = {state.path for state in noticed if not self._undoing.has_seen_the_last_of(state.path)}
         self._keep_listing({state.path: self._began_from[1] for state in changed if state.mode})
@@ -281,8 +289,12 @@ class Elsewhere:
             self._mark_stale(Entry(path), carried.stale[path])
 
     def renew(self, path: bytes) -> None:
+        """The job writes the file anew, which would have destroyed its old version too."""
         self.stale.pop(path, None)
         self._renewed.add(path)
+        for record in (Record(was.parents[1], path) for was in self._older_records(path, "/was")):
+            with suppress(FileNotFoundError):  # another worker has retired it
+                take_back(plain_id(self._notices.job), record.was(), record.old_pieces())
 
     def _add_to_list(self, path: bytes) -> None:
         if path not in self._listed:
@@ -310,7 +322,7 @@ class Elsewhere:
             is_users = (has_come or bool(was.mode)) if is_removed else has_come and state != was
             is_made = path in self._made and not (is_removed and record.has("foreign"))
             if (is_users and not is_made) or not (state == was or record.explains_the_file()):
-                self._notices.keep(interval, state, has_safe_journal=self._is_shared)
+                self._notices.keep(interval, state)
 
     def check_lease(self) -> None:
         """Blocks."""
@@ -319,7 +331,7 @@ class Elsewhere:
     def before_change(self, rank: int, path: bytes, call: Call) -> After:
         """The name is about to be made, removed or replaced, or to get other attributes."""
         with fenced_if_missing():
-            record, note, old_size = self._open_record(rank, path)
+            record, note, old_size = self._open_record(rank, path, was_missing=call.makes == stat.S_IFDIR)
             for name in {path, os.path.dirname(path)} - self._timed:
                 self._timed.add(name)
                 if stat.S_IFMT(state_of(name).mode) in (stat.S_IFDIR, stat.S_IFLNK):
@@ -401,7 +413,7 @@ class Elsewhere:
             logs, _ = logs_of(start, read_between(file, start, end), lambda number: old_pages.get(number, b""))
             record.log_write(self._worker, logs)
 
-    def _open_record(self, rank: int, path: bytes) -> tuple[Record, Note, int]:
+    def _open_record(self, rank: int, path: bytes, was_missing: bool = False) -> tuple[Record, Note, int]:
         """Also returns how many of the file's bytes may still be those that the interval began with."""
         record, state = Record(self._interval, path), state_of(path)
         if self._undoing.has_records_of(path):
@@ -411,7 +423,8 @@ class Elsewhere:
         self._unflushed.add(path)
         if path not in self._notes:
             record.folder.mkdir(exist_ok=True)
-            publish(record.folder / "was", msgspec.msgpack.encode(state), durably=True)
+            is_overtaken = was_missing and stat.S_ISDIR(state.mode)  # by a stranger's `mkdir`, so the rank's will fail
+            publish(record.folder / "was", msgspec.msgpack.encode(Entry(path) if is_overtaken else state), durably=True)
             if _has_several_names(path):
                 record.mark("linked")
             if 0 < state.size <= LARGEST_HASHED_INPUT_BYTES and state == record.was():

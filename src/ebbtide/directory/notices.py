@@ -99,7 +99,7 @@ class Notices:
         if self._code_key and not any(holds(self._blobs, self._code_key + suffix) for suffix in ("", COPY_SUFFIX)):
             raise Fenced  # the job has been deleted, and those marks with it
 
-    def keep(self, interval: int, state: Entry, has_safe_journal: bool) -> None:
+    def keep(self, interval: int, state: Entry) -> None:
         """A file or folder of the user's is about to be removed."""
         point, source = (self.attempt, interval), os.devnull.encode() if stat.S_ISDIR(state.mode) else state.path
 
@@ -116,7 +116,7 @@ class Notices:
                 except StoreFullError:
                     name = os.fsdecode(state.path)
                     print(f"ebbtide: the store has no room to keep {name!r}, which the job removes", file=sys.stderr)
-                    if has_safe_journal or not (state.size and (folder := folder_for_spare(state))):
+                    if not (state.size and (folder := folder_for_spare(state))):
                         return
                     nonce = keep_spare(self._blobs, self.job, point, removed, partial(copy, folder))
                 self._removed[nonce] = interval, state.path

@@ -9,6 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+from ebbtide.directory.hard_links import HardLinks
 from ebbtide.directory.journal import TOP, names_below, pieces_between, read_piece
 from ebbtide.directory.node_names import POLLING_LOOKS
 from ebbtide.directory.saving import checksum_of
@@ -17,6 +18,7 @@ from ebbtide.rank.intentions import HDF5_MARK, IMPORT_FLAG, MARKS, MODULE_MARK, 
 from ebbtide.snapshot.crossing import is_open
 from ebbtide.snapshot.file_events import Create, FileEvent, List, Lock, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.snapshot.setup import is_within
+from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.trees import PIECE_BYTES
 
 CONSTRUCTING = -2  # in place of an iteration. `setup` is -1, and begins once every rank has built the job.
@@ -34,6 +36,7 @@ class _Recent:
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
     has_written: bool = False
+    looks: int = 0  # how often it has looked at the file since it wrote it anew
     written: bytes | None = None  # all of a small scratch file, if it has been written from start to end
     is_hdf5: bool = False  # HDF5 has written it anew, so no read, hole or lock is meant for another rank
 
@@ -43,11 +46,13 @@ class Noter:
 
     def __init__(self, tree: str, uses: Uses, iteration: int, only_reads: bool) -> None:
         self.uses, self._tree, self._only_reads = uses, tree, only_reads
-        self.iteration = iteration
+        self.iteration, self.links = iteration, HardLinks(tree)
         self._count_received: Callable[[], int] | None = None
         self._received = self._received_before_step = 0
         self._received_unasked: int | None = None  # before the job's own code began in this iteration
         self._recent: dict[str, _Recent] = {}
+        self._own: dict[str, _Recent] = {}  # a program's files that it has written anew since its last message
+        self._own_since = 0  # the count of its messages then
         self._looks = Counter[str]()  # in this iteration
         self._made_for_want: set[str] = set()
         self._locks: set[bytes] = set()  # the exclusive ones that it has taken in this iteration
@@ -73,7 +78,7 @@ class Noter:
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
         self._received_unasked = None if iteration == CONSTRUCTING else self._received
-        self._recent.clear()
+        self._recent, self._own = {}, {}
         self._looks.clear()
         self._patterns.clear()
         self._locks.clear()
@@ -103,11 +108,16 @@ class Noter:
             elif use in ("read", "listed", "matched") and is_a_look:
                 self._count_look(path)
             elif use == "wrote":
+                self.uses.of("cleared").pop(name, None)
                 self.uses.stamps[name] = self.uses.stamps.get(name, (0, 0))[0], self.stamp()
                 if path in self._recent:
                     self._recent[path].has_written = True
                 if name in self.uses.set_up:
                     self.note("altered", path)
+
+    def _note_for_each_name(self, use: Use, path: str) -> None:
+        for name in () if self._only_reads else self.links.names_of(path):
+            self.note(use, name)
 
     def _note_anew(self, path: str) -> None:
         if not self._only_reads:
@@ -162,7 +172,9 @@ class Noter:
         """
         return self.iteration >= 0 or not self._count_received or received != self._received_unasked
 
-    def before(self, event: FileEvent) -> None:
+    def before(self, event: FileEvent, count_received: Callable[[], int]) -> None:
+        if not self._count_received:
+            self._keep_own(count_received())
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:
             self._received = received
             self.note_set_up()
@@ -200,10 +212,10 @@ class Noter:
                 self.note("matched", f"{path}/{self._patterns.pop(path)}")
             case List(path, flags):
                 self.note("imported" if flags & IMPORT_FLAG else "listed", path)
-            case Create(path, folder, link_to, by_open):
+            case Create(path, folder, link_to, by_open) if not os.path.basename(path).startswith(MISSED):
                 self._create(path, folder, link_to, by_open)
             case Lock(path, exclusive) if not self._recent_of(path).is_hdf5:
-                self.note("locked" if exclusive else "locked to read", path)
+                self._note_for_each_name("locked" if exclusive else "locked to read", path)
                 self._locks.update([self._relative(path)] if exclusive else [])
                 self._maybe_locked.update([] if exclusive or self._only_reads else [path])
             case Write(path, handle, start, end, append, unlinked, mapped) if start < end and not unlinked:
@@ -220,11 +232,11 @@ class Noter:
                     self._note_read_back(path)
                 if not self._only_reads and start > os.stat(handle).st_size and not self._recent_of(path).is_hdf5:
                     self.note("read", path)  # the hole is probably for other ranks' parts
-                self.note("wrote", path)
+                self._note_for_each_name("wrote", path)
             case SetAttributes(path) if not os.path.isdir(path):
                 self._look(path)
                 if os.path.lexists(path):
-                    self.note("wrote", path)
+                    self._note_for_each_name("wrote", path)
             case SetAttributes(path, keeps_mode=False):
                 self.note("gave a mode", path)
                 self._note_anew(path)
@@ -237,6 +249,15 @@ class Noter:
                 self._rename(old, new)
                 self._entered.clear()
 
+    def _keep_own(self, received: int) -> None:
+        """A program's calls are each judged alone, except on a scratch file. A rank that polls one is waiting."""
+        for path, recent in self._recent.items():
+            self._own.pop(path, None)
+            if recent.is_own and recent.looks < POLLING_LOOKS:
+                self._own[path] = recent
+        if received != self._own_since:
+            self._own, self._own_since = {}, received
+
     def _open(self, path: str, flags: int, restored: bool) -> None:
         reads = flags & os.O_ACCMODE != os.O_WRONLY
         if restored:
@@ -247,7 +268,7 @@ class Noter:
         if creates and flags & os.O_TRUNC:
             if not recent.needs_other:
                 self._take_back("read", path)
-            recent.is_own, recent.is_updating = True, reads and not recent.is_hdf5
+            recent.is_own, recent.is_updating, recent.looks = True, reads and not recent.is_hdf5, 0
             self._note_scratch(path)
             self._note_anew(path)
             if recent.is_updating:
@@ -277,8 +298,10 @@ class Noter:
                 first, last = recent.earlier["read"] or (self.iteration - 1, self.iteration - 1)
                 recent.earlier["read"] = first, max(last, self.iteration - 1)
             self.note("read", path)
-        elif opened:
-            self._note_read_back(path)
+        else:
+            recent.looks += 1
+            if opened:
+                self._note_read_back(path)
         if opened:
             self._maybe_open.add(path)
             self._note_if_pipe(path)
@@ -353,6 +376,9 @@ class Noter:
         self._enter_parents(path)
         if link_to:
             self.note("read", link_to)
+            if is_within(link_to, self._tree) and not (self._only_reads or os.path.lexists(path)):
+                self.links.add(link_to, path, is_a_link=True)
+                self.uses.of("linked")[self._relative(link_to)] = self.iteration, FOR_EVER
         if not (folder or by_open):  # a link, pipe or socket may serve as a lock, since it fails if the name is taken
             self.note("read", path)
         if os.path.lexists(path):  # the call fails, and the rank may be waiting for another to remove the name
@@ -362,15 +388,24 @@ class Noter:
             for use in ("made", "gave a mode") if folder else ("wrote",):
                 self.note(use, path)
 
-    def _remove(self, path: str) -> None:
+    def _remove(self, path: str, is_renamed: bool = False) -> None:
         self._look(path)
         if os.path.isdir(path):
             self.note("listed", path)
         if os.path.lexists(path):
+            if linked := self.uses.of("linked"):
+                names = self.links.names_of(path)
+                for name in linked.keys() & map(
+                    self._relative, names if len(names) == 2 and not is_renamed else [path]
+                ):
+                    linked[name] = linked[name][0], min(linked[name][1], self.iteration)
             recent = self._recent_of(path)
-            self.note("discarded" if recent.is_own and not recent.was_there else "removed", path)
-            if recent.is_own:
+            is_unseen = recent.is_own and self._count_received  # a program's ranks may signal by a file's presence
+            self.note("discarded" if is_unseen and not recent.was_there else "removed", path)
+            if is_unseen:
                 self._take_back("wrote", path)
+            elif recent.is_own:
+                self.note("cleared", path)
 
     def _rename(self, old: str, new: str) -> None:
         self._enter_parents(new)
@@ -387,7 +422,9 @@ class Noter:
                 self._note_anew(new + below)
                 if self._relative(old + below) in self.uses.of("appended"):
                     self.note("appended", new + below)
-            self._remove(old + below)
+            self._remove(old + below, is_renamed=True)
+            if not self._only_reads:
+                self.links.add(old + below, new + below, is_a_link=False)
             for held in self._maybe_open, self._maybe_locked:
                 held.update([new + below] if old + below in held else [])
 
@@ -400,7 +437,7 @@ class Noter:
     def _recent_of(self, path: str) -> _Recent:
         if path not in self._recent:
             name = self._relative(path)
-            self._recent[path] = _Recent(
+            self._recent[path] = self._own.get(path) or _Recent(
                 {"read": self.uses.of("read").get(name), "wrote": self.uses.of("wrote").get(name)},
                 os.path.lexists(path),
             )

@@ -80,13 +80,25 @@ def make_file(path: bytes, was: Entry, access: Access | None, contents: Iterable
 
 def put_beside(job: str, was: Entry, access: Access | None, contents: Iterable[Buffer], maker: bytes = b"") -> bytes:
     """Gives the user a version that cannot have its own name back, as NAME.JOB. Returns its path."""
+    if not (found := _place_beside(job, was)).mode:
+        make_file(found.path, was, access, contents, maker)
+    return found.path
+
+
+def take_back(job: str, was: Entry, pieces: Iterable[bytes]) -> None:
+    """Removes the copy that `put_beside` has made of this version, if it still has just these bytes."""
+    with suppress(OSError):
+        if was.size > 0 and stat.S_ISREG((copy := _place_beside(job, was)).mode):
+            pairs = itertools.zip_longest(contents_of(copy.path), pieces)
+            if all(one == other for one, other in pairs) and state_of(copy.path) == copy:
+                os.unlink(copy.path)
+
+
+def _place_beside(job: str, was: Entry) -> Entry:
     folder, name = os.path.split(was.path)
     first = os.path.join(folder, name[:_LONGEST_STEM_BYTES] + b"." + job.encode())
     paths = itertools.chain([first], (b"%s.%d" % (first, number) for number in itertools.count(2)))
-    found = next(state for state in map(state_of, paths) if not state.mode or is_same_version(state, was))
-    if not found.mode:
-        make_file(found.path, was, access, contents, maker)
-    return found.path
+    return next(state for state in map(state_of, paths) if not state.mode or is_same_version(state, was))
 
 
 def folder_for_spare(file: Entry) -> bytes | None:

@@ -159,7 +159,7 @@ class RankFiles:
                     self._note_reading(path)
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
-                self.noter.before(event)
+                self.noter.before(event, self.count_received)
             check = self.noter and self.noter.watch_scratch(path, event, self.journal.turn_of)
             afters += [lambda _: check()] if check else []
             if isinstance(event, Create | Remove | Rename):
@@ -245,9 +245,9 @@ class RankFiles:
             case List():
                 noter.announced = self.first_makers.count_announced()
             case Create(path) | SetAttributes(path) if isinstance(event, Create) or os.path.isfile(path):
-                changed = [path]
+                changed = [*noter.links.names_of(path)]
             case Write(path, _, start, end, unlinked=False) if start < end:
-                changed = [path]
+                changed = [*noter.links.names_of(path)]
             case Remove(path) if os.path.lexists(path):
                 changed = [path]
             case Rename(old, new):
@@ -447,6 +447,7 @@ class RankFiles:
                 if self.shipped.is_borrowed(twin := f"{self.job_folder}/{os.fsdecode(name)}"):
                     self.journal.keep_name(twin)
                     os.unlink(twin)
+                    noter.links.add(path, twin, is_a_link=True)
                     os.link(path, twin)
 
 

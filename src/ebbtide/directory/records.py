@@ -322,7 +322,11 @@ class Record:
         if not ((was := self.was()).size and self._has_pieces(0, was)) or self.has("linked"):
             return None
         access = self._access() or access_of(self.path)
-        return put_beside(job, was, access, map(Path.read_bytes, self._pieces().values()))
+        return put_beside(job, was, access, self.old_pieces())
+
+    def old_pieces(self) -> Iterator[bytes]:
+        size = self.was().size
+        return (piece.read_bytes()[: size - number * PIECE_BYTES] for number, piece in self._pieces().items())
 
 
 def _contents(log: Path) -> bytes:

@@ -36,9 +36,11 @@ Use = Literal[
     "locked to read",
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
+    "cleared",  # a program has done that, which counts as "wrote" and "removed" too, and has not written it since
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
     "looked first",  # looked at the name, at a time when no rank had made or changed it
     "reading",  # opened the file at such a time, and has not closed it at one
+    "linked",  # the file had a second name, under which the rank would have found another's writes
     "entered",  # depended on there being a folder
     "listed",
     "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path
@@ -55,6 +57,7 @@ Use = Literal[
 _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "read": ("wrote", "made", "removed"),
     "reading": ("wrote", "made", "removed"),
+    "linked": ("wrote",),
     "entered": ("wrote", "removed"),
     "wrote": ("made", "removed"),
     "made": ("wrote", "removed"),
@@ -214,8 +217,9 @@ def _needs(
     uses: Uses, children: _Children, modules: dict[bytes, list[bytes]], announced_at: dict[bytes, int]
 ) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
-    for use, changes in _AFFECTED_BY.items():
+    for use in _AFFECTED_BY:
         for path, (_, last) in uses.of(use).items():
+            changes = ("made",) if use == "wrote" and path in uses.of("cleared") else _AFFECTED_BY[use]
             made = uses.of("made").get(path) or uses.of("assumed").get(path)
             then_made = use == "read" and made and made[0] <= last
             yield path, last, _AFFECTED_BY["made"] if then_made else changes

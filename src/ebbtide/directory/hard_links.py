@@ -1,0 +1,40 @@
+"""Finds all the names that a file has in a rank's own tree, since a change under one of them shows under each."""
+
+import os
+from collections import defaultdict
+from contextlib import suppress
+from functools import cached_property
+
+from ebbtide.directory.journal import names_below
+
+
+class HardLinks:
+    """Paths are absolute. The tree is searched once, and only if the rank uses a file that has several names."""
+
+    def __init__(self, tree: str) -> None:
+        self._tree = tree
+
+    @cached_property
+    def _names(self) -> defaultdict[int, set[str]]:
+        """By inode. Some may have gone since, or be about to come."""
+        names = defaultdict[int, set[str]](set)
+        for path in (self._tree + below for below in names_below(self._tree)):
+            if inode := _linked_inode(path):
+                names[inode].add(path)
+        return names
+
+    def add(self, old: str, new: str, is_a_link: bool) -> None:
+        """The file is about to get the `new` name, by a link or a rename."""
+        with suppress(OSError):
+            if (found := os.lstat(old)).st_nlink + is_a_link > 1 and not os.path.isdir(old):
+                self._names[found.st_ino] = {*self.names_of(old), new}
+
+    def names_of(self, path: str) -> set[str]:
+        inode = _linked_inode(path)
+        return {path, *(name for name in (self._names[inode].copy() if inode else ()) if _linked_inode(name) == inode)}
+
+
+def _linked_inode(path: str) -> int | None:
+    with suppress(OSError):
+        return found.st_ino if (found := os.lstat(path)).st_nlink > 1 and not os.path.isdir(path) else None
+    return None
