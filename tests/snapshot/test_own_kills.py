@@ -49,3 +49,43 @@ async def test_neither_a_limit_nor_an_earlier_signal_to_the_group_excuses_a_kill
         os.kill(sleeper, number)
         await run.finish()
         assert run.rank.outside_kill == -number
+
+
+PENDING = """
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+if helper := os.fork():
+    {send}
+    print(helper, "ready", flush=True)
+    os.wait(), os._exit(0)
+while not os.path.exists(os.environ["GATE"]): time.sleep(0.02)
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+"""
+
+
+def signal_the_helper(run):
+    (helper,) = (pid for pid in run.rank.pids() if run.rank.inner_id(pid) == int(run.output.split()[0]))
+    os.kill(helper, signal.SIGTERM)
+
+
+@pytest.mark.parametrize("is_own", [True, False])
+async def test_a_blocked_signal_is_the_ranks_own_after_a_move_if_it_was_before(is_own, mode):
+    code = PENDING.format(send="os.kill(helper, signal.SIGTERM)" * is_own)
+    async with Run(sys.executable, "-c", PRELUDE + code, mode=mode) as run:
+        await run.until_printed()
+        if not is_own:
+            signal_the_helper(run)
+        await run.move()
+        await run.move()
+        await run.finish()
+        assert run.rank.outside_kill == (None if is_own else -signal.SIGTERM)
+
+
+async def test_a_kill_from_outside_during_a_save_is_not_saved(mode):
+    code = PENDING.format(send="").replace("SIG_BLOCK", "SIG_UNBLOCK")
+    async with Run(sys.executable, "-c", PRELUDE + code, mode=mode) as run:
+        await run.until_printed()
+        await run.rank.freeze()
+        signal_the_helper(run)
+        await run.move()
+        await run.finish()
+        assert run.rank.outside_kill is None

@@ -269,6 +269,7 @@ class Process(Struct, kw_only=True):
     start_ticks: int = 0  # see `start_times`
     counts: Counts = Counts()
     children_counts: Counts = Counts()
+    own_signals: list[int] = []  # those of its and its threads' pending ones that are not from outside; see `own_kills`
 
 
 class Head(Struct, kw_only=True):

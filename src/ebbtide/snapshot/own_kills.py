@@ -49,10 +49,10 @@ class OwnKills:
         """Whether such signals have arrived, and the rank has sent every one of its own accord."""
         return self._has_own and not self._has_foreign
 
-    def on_limit(self, pid: int) -> None:
-        """The process is killed for passing a limit that the rank has set."""
-        self._sent[pid, signal.SIGKILL] += 1
-        self._aimed.setdefault(pid, set()).add(signal.SIGKILL)
+    def expect(self, pid: int, number: int = signal.SIGKILL) -> None:
+        """The rank has brought the signal about: by a call, by a limit that it has set, or before it was saved."""
+        self._sent[pid, number] += 1
+        self._aimed.setdefault(pid, set()).add(number)
 
     def on_call(
         self,
@@ -89,8 +89,7 @@ class OwnKills:
         pending = (info[0] for of_process in (True, False) for info in task.pending_signals(of_process))
         self._has_foreign |= any(one in _ENDING and (task.pid, one) not in self._sent for one in pending)
         for pid in receivers:
-            self._aimed.setdefault(pid, set()).add(number)
-            self._sent[pid, number] += 1
+            self.expect(pid, number)
         return receivers if number == signal.SIGKILL else set()
 
     def on_taking(self, task: Task, name: str, registers: Registers) -> bool:
@@ -131,10 +130,14 @@ class OwnKills:
             self._death_signals[task.pid] = number, linux.threads(int(task.status()["PPid"]))
 
     def on_signal(self, task: Task, number: int, has_namespace: bool) -> None:
-        """The kernel sends such signals for the rank's own terminals and timers. It gives a stranger the id 0."""
         if number in _ENDING:
-            code, sender = _CODE_AND_SENDER.unpack_from(task.signal_info())
-            self._on_arrival(task.pid, number, code not in _SENT_BY_A_PROCESS or (has_namespace and sender != 0))
+            self._on_arrival(task.pid, number, not self.is_foreign(task.pid, task.signal_info(), has_namespace))
+
+    def is_foreign(self, pid: int, info: bytes, has_namespace: bool) -> bool:
+        """The kernel sends such signals for the rank's own terminals and timers. It gives a stranger the id 0."""
+        code, sender = _CODE_AND_SENDER.unpack_from(info)
+        is_from_within = code not in _SENT_BY_A_PROCESS or (has_namespace and sender != 0)
+        return info[0] in _ENDING and not (is_from_within or self._is_expected(pid, info[0]))
 
     def on_end(self, pid: int, status: int, is_rank_ending: bool) -> None:
         if status == -signal.SIGKILL:  # which arrives with no stop
@@ -146,17 +149,16 @@ class OwnKills:
         self._inits.pop(pid, None)
         self._under_way = {sender: call for sender, call in self._under_way.items() if sender.pid != pid}
 
-    def _is_death_signal(self, pid: int, number: int) -> bool:
-        """Whether the kernel has sent it for the end of a parent thread or a namespace. An ending task has no `exe`."""
+    def _is_expected(self, pid: int, number: int) -> bool:
+        """The kernel also sends it for the end of a parent thread or a namespace. An ending task has no `exe`."""
         wanted, parents = self._death_signals.get(pid, (0, []))
         causes = parents if number == wanted else []
         if number == signal.SIGKILL and self._inits.get(pid, pid) != pid:
             causes = [*causes, self._inits[pid]]
-        return not all(os.path.exists(f"/proc/{tid}/exe") for tid in causes)
+        return number in self._aimed.get(pid, ()) or not all(os.path.exists(f"/proc/{tid}/exe") for tid in causes)
 
     def _on_arrival(self, pid: int, number: int, is_from_within: bool) -> None:
-        is_own = is_from_within or number in self._aimed.get(pid, ()) or self._is_death_signal(pid, number)
-        self._is_signalled |= not is_own
+        self._is_signalled |= not (is_from_within or self._is_expected(pid, number))
         self._has_own |= (pid, number) in self._sent
         self._has_foreign |= (pid, number) not in self._sent
         self._sent -= Counter([(pid, number)])  # which drops a count of 0

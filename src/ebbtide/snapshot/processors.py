@@ -48,7 +48,7 @@ def _blame_the_limit(tree: Tree, pid: int) -> None:
     with suppress(OSError):  # a thread has no such clock
         hard = resource.prlimit(pid, resource.RLIMIT_CPU)[1]
         if 0 <= hard <= time.clock_gettime(~pid << 3):  # user and system time, as the limit counts them
-            tree.own_kills.on_limit(pid)
+            tree.own_kills.expect(pid)
 
 
 def enforce_limits(tree: Tree) -> None:
@@ -63,7 +63,7 @@ def enforce_limits(tree: Tree) -> None:
                 continue
             is_needed, used_s = True, 0 if tree.tasks[pid].held else (cpu_time.used_ns(pid) + earlier_ns) / 1e9
             if 0 <= hard < used_s:
-                tree.own_kills.on_limit(pid)
+                tree.own_kills.expect(pid)
                 os.kill(pid, signal.SIGKILL)
             elif soft < used_s:
                 resource.prlimit(pid, resource.RLIMIT_CPU, (soft + 1, hard))
