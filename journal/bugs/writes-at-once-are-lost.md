@@ -9,11 +9,12 @@ Forked processes, and the file's end in an append, had the same fault.
 
 **Fix.** A call that depends on the position or the end first waits until the rank's other calls on that file have returned. A lone writer, and writes with their own offsets, never wait.
 
-**Cost.** With four threads, a write of one byte takes 78 to 96 µs, against 57 to 59. With one it takes 59 to 70, against 55 to 69 (three runs each).
+**Cost.** With four threads, a write of one byte takes 78 to 96 µs, against 57 to 59. With one it takes 59 to 70, against 55 to 69 (three runs each). The check before a second write reads one file in `/proc`, which was not measured.
 
 **Still open.** A seek or a read by another thread can move the position in that same moment. Where such a program's bytes land is a race under `mpiexec` too. The tracer sees that afterwards, when the bytes
 that a rollback needs are gone, so it stops the job by name. That holds for every call that writes at the position, including `splice`, `copy_file_range` and `pwritev2`.
-It misses a race in which the position ends where it should, or a third thread writes too. These ways were weighed, and not built:
+It used to miss the race if another write came before the first had returned, as when each thread seeks and writes with no lock. Now the first is checked before the second runs.
+It still misses a race in which a second seek puts the position where it should be. These ways were weighed, and not built:
 
 - To stop at every seek and read would slow every job that reads files, and not only those that race.
 - To reserve the range with a seek, and write there with `pwrite`, would break threads that each seek to the end and write, which are right today.

@@ -20,8 +20,7 @@ async def test_a_rank_does_not_load_another_hosts_version_of_a_library(tmp_path)
     await expect_no_difference("", f"print(ctypes.CDLL('{tmp_path}/libk.so').version())", lambda: install(2))
 
 
-@known("a process that polls `getrusage` is patched to call the stub, which adds only the times")
-async def test_the_count_of_page_faults_goes_on_after_a_move_in_a_loop_that_polls_it():
+@known("the kernel starts a restored process's counters at zero, and only `getrusage` is corrected")
+async def test_the_count_of_page_faults_in_proc_goes_on_after_a_move():
     before = "page = mmap.mmap(-1, 4096)\nfor _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)"
-    after = "print(min(resource.getrusage(resource.RUSAGE_SELF).ru_minflt for _ in range(5000)) >= 30_000)"
-    await expect_no_difference(before, after)
+    await expect_no_difference(before, "print(int(open('/proc/self/stat').read().split()[9]) >= 30_000)")

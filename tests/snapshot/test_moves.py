@@ -318,6 +318,54 @@ for then, now, more in zip(earlier, usages(), (0, 0, 30_000)):
         await run.finish()
 
 
+async def test_the_count_of_page_faults_goes_on_after_a_move_in_a_loop_that_polls_it():
+    before = "page = mmap.mmap(-1, 4096)\nfor _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)"
+    after = "print(min(resource.getrusage(resource.RUSAGE_SELF).ru_minflt for _ in range(5000)) >= 30_000)"
+    await expect_no_difference(before, after)
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_no_count_falls_or_is_added_twice_in_a_loop_that_is_moved_as_it_polls(mode):
+    before = """
+page = mmap.mmap(-1, 4096)
+for _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)
+b"." * (60 << 20)
+def poll():
+    last = [resource.getrusage(who) for who in (0, 1)]
+    while not os.path.exists(os.environ["GATE"]):
+        for who in (0, 1) * 500:
+            then, last[who] = last[who], (now := resource.getrusage(who))
+            assert 0 <= now.ru_minflt - then.ru_minflt < 29_000 and now.ru_maxrss > 60 << 10, (then, now)
+        print("polled", flush=True), time.sleep(0.001)
+print("ready", flush=True), poll()
+"""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=before, after=""), mode=mode) as run:
+        await run.until_printed()
+        for _ in range(3):
+            await run.move()
+            run.output = b""
+            await run.until_printed(b"polled\npolled")
+        await run.finish()
+
+
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_wait_that_spans_moves_gives_all_that_the_child_has_used(mode):
+    before = """
+if child := os.fork():
+    found, status, usage = os.wait4(child, 0)
+    print(found == child, status, usage.ru_utime + usage.ru_stime >= 0.3, 30_000 <= usage.ru_minflt < 59_000)
+    raise SystemExit
+page = mmap.mmap(-1, 4096)
+for _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)
+while time.process_time() < 0.31: pass
+"""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=before, after=""), mode=mode) as run:
+        await run.until_printed()
+        await run.move()
+        await run.move()
+        assert await run.finish() == "True 0 True True"
+
+
 async def test_only_one_save_waits_for_a_file_in_proc_that_stays_open(monkeypatch):
     monkeypatch.setattr(tracer, "FREEZE_WITHIN_S", 1000)
     async with Run(sys.executable, "-c", PROGRAM.format(before="kept = open('/proc/self/statm')", after="")) as run:

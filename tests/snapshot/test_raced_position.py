@@ -49,3 +49,18 @@ async def ending_of_a_race(call=CALLS[0]):
 @pytest.mark.parametrize("call", CALLS)
 async def test_a_write_that_races_with_a_seek_of_its_descriptor_stops_the_rank_by_name(call):
     assert "job/f has raced with a seek" in str((await ending_of_a_race(call)).error)
+
+
+async def test_a_race_is_noticed_though_the_seekers_own_write_is_served_before_the_first_has_returned():
+    code = CODE.replace("os.lseek(f, 5, 0), signal.pause()", 'os.lseek(f, 5, 0), os.write(f, b"y"), signal.pause()')
+
+    class Slow(Recorder):
+        def before(self, event):
+            super().before(event)
+            if isinstance(event, Write) and event.end == 1:
+                run.rank.signal(signal.SIGUSR1)
+                (seeker,) = set(run.rank.pids()) - {run.rank.pid}
+                eventually(lambda: procfs.read(f"/proc/{seeker}/syscall").startswith("1 0x9 "))
+
+    async with Run(sys.executable, "-c", code.replace("CALL", CALLS[0]), watcher=Slow()) as run:
+        assert "job/f has raced with a seek" in str((await run.rank.ended).error)

@@ -35,6 +35,7 @@ STOPS: dict[str, When] = {
     ],
     "getrusage": [[NOT_FROM_THE_STUB], [Test(0, [resource.RUSAGE_CHILDREN & 0xFFFFFFFF])]],
     "times": ALWAYS,
+    "wait4": [[Test(3, [0], negated=True)]],
 }
 _COUNTS, _COUNTS_AT = struct.Struct("14q"), 32
 _OF_A_THREAD = 4  # in the id of a CPU clock
@@ -82,7 +83,13 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> No
             if which in own and _is_polling(task, name):
                 _patch(tree, task, name, after.ip)
 
-    task.at_return.append(add_to_times if name == "times" else add_to_reading)
+    def add_to_childs(after: Registers) -> None:
+        if earlier := task.process.earlier_of_ended.pop(after.result, None):
+            add(task, arguments[3], earlier[0], unit_ns=1000)
+            total = Counts(_COUNTS.unpack(task.read(arguments[3] + _COUNTS_AT, _COUNTS.size))) + earlier[1]
+            task.write(arguments[3] + _COUNTS_AT, _COUNTS.pack(*total.words))
+
+    task.at_return.append({"times": add_to_times, "wait4": add_to_childs}.get(name, add_to_reading))
 
 
 def add(task: Task, address: int, nanoseconds: int, unit_ns: int = 1) -> None:
@@ -101,13 +108,18 @@ def counts(task: Task, which: int, usage: bytes) -> Counts:
 def write_table(tree: Tree, task: Task) -> None:
     """Tells the stub in the task's process what to add to each clock."""
     shifts = {(clock, 0): tree.offsets.of(clock) * tree.plain for clock in clocks.SHIFTED}
+    words = {}
     for thread in tree.threads(task.pid):
         kernels_id = thread.tid if tree.plain else thread.id
+        words[resource.RUSAGE_THREAD, kernels_id] = thread.earlier_counts.words
+        if thread.tid == task.pid:
+            words[resource.RUSAGE_SELF, kernels_id] = task.process.earlier_counts.words
         for of_process, of_thread, unit_ns in _READINGS.values():
             shifts[of_thread, kernels_id] = thread.earlier_cpu_ns // unit_ns
             if thread.tid == task.pid:
                 shifts[of_process, kernels_id] = task.process.earlier_cpu_ns // unit_ns
     task.write(x86_64.SHIFTS_AT, x86_64.shift_table(shifts))
+    task.write(x86_64.COUNTS_AT, x86_64.count_table(words))
 
 
 def _earlier_ns(tree: Tree, task: Task, name: str, which: int) -> int:

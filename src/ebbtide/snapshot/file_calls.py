@@ -238,7 +238,7 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     for other in () if is_placed else [other for other in tree.tasks.values() if other.writes_to == inode]:
         other.finish_call(task)  # which may move the position that they share, or the file's end
         status, position = os.stat(handle), procfs.position_and_flags(task.tid, descriptor)[0]
-    task.writes_to = inode
+    task.writes_to, task.check_write = inode, None
 
     def check_position(written: int) -> None:
         """Seeks and reads do not stop. Another write can have moved the position only after `finish_call`."""
@@ -252,6 +252,7 @@ def _on_descriptor(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]
     uses_position = is_copy or name == "sendfile" or ("write" in name and not is_placed)
     if tree.setup.watcher and uses_position and not (append or unlinked):
         task.if_it_succeeds(check_position)
+        task.check_write = check_position
     start, size = _extent(task, name, arguments, position, status.st_size)
     start = status.st_size if append else max(start, 0)
     path = path.removesuffix(procfs.DELETED) if unlinked else path

@@ -171,6 +171,7 @@ class ProcessNotes(Struct):
     earlier_counts: Counts = Counts()
     earlier_children_counts: Counts = Counts()
     restored_parent: "ProcessNotes | None" = None  # which inherits all four
+    earlier_of_ended: dict[int, tuple[int, Counts]] = {}  # by child, for `wait4`
     cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
 
@@ -185,10 +186,12 @@ class ProcessNotes(Struct):
         self.lost_program = self.program_copy = None
         self.program, self.vdso_at, self.asks_aloud, self.map_origins = "", 0, False, {}
 
-    def on_end(self) -> None:
-        if self.restored_parent:
-            self.restored_parent.earlier_children_cpu_ns += self.earlier_cpu_ns + self.earlier_children_cpu_ns
-            self.restored_parent.earlier_children_counts += self.earlier_counts + self.earlier_children_counts
+    def on_end(self, own_id: int) -> None:
+        if parent := self.restored_parent:
+            cpu_ns = self.earlier_cpu_ns + self.earlier_children_cpu_ns
+            parent.earlier_of_ended[own_id] = cpu_ns, (counts := self.earlier_counts + self.earlier_children_counts)
+            parent.earlier_children_cpu_ns += cpu_ns
+            parent.earlier_children_counts += counts
 
 
 class Task:
@@ -207,6 +210,7 @@ class Task:
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
         self.writes_to: procfs.Inode | None = None  # by the call at which it last stopped, which may still be under way
+        self.check_write: Callable[[int], None] | None = None  # takes that call's result, if it has succeeded
         self.unfinished: Unfinished | None = None
         self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when
         self._alarm: tuple[threading.Timer, float] | None = None
@@ -284,6 +288,8 @@ class Task:
             while not (self.is_stopped() or self.stops.killed or self.status()["State"].startswith(("Z", "X"))):
                 waiter.mask()  # fails if an `exec` has killed the waiter, and now needs the tracer to reap it
                 time.sleep(1e-5)
+            if self.check_write and self.at_return and (written := self.registers().result) > 0:
+                self.check_write(written)  # now, before the waiter's call moves the position
         self.writes_to = None
 
     def resume(self, deliver: int = 0) -> None:

@@ -208,7 +208,7 @@ class Tracer:
         if tid in tree.tasks:
             tree.tasks[tid].clear_alarm()
         if (task := tree.tasks.pop(tid, None)) and task.pid == tid and self.begun.done():
-            task.process.on_end()
+            task.process.on_end(task.id)
             for thread in tree.threads(tid):
                 self._forget(thread.tid)  # it was killed within its exec
             tree.own_kills.on_end(tid, code, is_rank_ending=tree.killed or self.ended.done())
@@ -232,6 +232,8 @@ class Tracer:
         if not is_usual_clone(options.flags, options.exit_signal):
             task.refusal = task.refusal or ("", Refusal.CLONE_FLAGS)
         tree.add(task, tree.give_next_id(tid) if tree.translates_ids else procfs.inner_id(status))
+        if parent:
+            parent.process.earlier_of_ended.pop(task.id, None)
         if task.pid == tid:
             tree.own_kills.on_birth(task, status)
         if tree.translates_ids:

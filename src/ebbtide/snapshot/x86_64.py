@@ -99,11 +99,12 @@ STUB_AT = 0x2000_0000_0000
 STUB_BYTES = 32 << 20
 STUB_CALL_AT = STUB_AT + 5
 STUB_BATCH_AT = STUB_AT + 9
-STUB_GETRUSAGE_AT = STUB_AT + 62
+STUB_GETRUSAGE_AT = STUB_AT + 222  # older images call the function at 62, which adds only the times
 STUB_CLOCK_AT = STUB_AT + 79
 STUB_MARK = 0x65626274  # as the third argument of a call that takes fewer, it tells the filter to let the call pass
 SHIFTS_AT = STUB_AT + (31 << 20)  # see `shift_table`
-# A saved thread may be within the last two functions, so they are part of the image's format.
+COUNTS_AT, _MOST_COUNTS = SHIFTS_AT + (1 << 19), 4000  # see `count_table`
+# A saved thread may be within the last three functions, so they are part of the image's format.
 STUB = bytes.fromhex(
     # Pauses for ever. A rank's process 1 stays here.
     "b822000000"  # 1: mov eax, pause
@@ -163,6 +164,17 @@ STUB = bytes.fromhex(
     "488906 48895608"  # mov [rsi], rax; mov [rsi + 8], rdx
     "31c0"  # xor eax, eax
     "31d2 c3"  # 9: xor edx, edx; ret
+    # getrusage with the counters too. It notes the stamp, makes the same key, and looks that up in the other table.
+    "48a10000f00100200000 50 e850ffffff"  # 1: mov rax, [SHIFTS_AT]; push rax; call getrusage
+    "85c0 7555 ba74626265 83ff01 774b"  # test eax, eax; jnz 6f; mov edx, STUB_MARK; cmp edi, 1; ja 6f
+    "b027 7202 b0ba 0f05"  # mov al, getpid; jb 2f; mov al, gettid; 2: syscall
+    "89f9 48c1e120 4809c1 49bb88fff70100200000"  # mov ecx, edi; shl rcx, 32; or rcx, rax; mov r11, COUNTS_AT - 120
+    "4983c378 49833b00 7424 49390b 75f1"  # 3: add r11, 120; cmp qword [r11], 0; je 5f; cmp [r11], rcx; jne 3b
+    "b90d000000 498b44cb08"  # mov ecx, 13; 4: mov rax, [r11 + 8 * rcx + 8]
+    "480144ce20 e2f4"  # add [rsi + 8 * rcx + 32], rax; loop 4b
+    "498b4308 483b4620 7e04 48894620"  # mov rax, [r11 + 8]; cmp rax, [rsi + 32]; jle 5f; mov [rsi + 32], rax (the peak)
+    "31c0 59 49bb0000f00100200000"  # 5: xor eax, eax; 6: pop rcx; mov r11, SHIFTS_AT
+    "493b0b 7587 c3"  # cmp rcx, [r11]; jne 1b; ret
 )
 ADDRESS_SPACE_END = 0x7FFF_FFFF_F000  # unless a program asks for more
 SPARE_VDSO_AT = 0x2100_0000_0000  # where the vdso goes if the image came from another kernel
@@ -190,6 +202,12 @@ def shift_table(shifts: Mapping[tuple[int, int], int]) -> bytes:
     """A new stamp, and what the stub is to add: by the call's first argument, and the process's or thread's id."""
     entries = (struct.pack("IIq", owner, which, shift) for (which, owner), shift in shifts.items())
     return os.urandom(8) + b"".join(entries) + bytes(16)
+
+
+def count_table(counts: Mapping[tuple[int, int], tuple[int, ...]]) -> bytes:
+    """The 14 words that follow the times in a `rusage`, by the same keys."""
+    entries = [struct.pack("II14q", owner, which, *words) for (which, owner), words in counts.items()]
+    return b"".join(entries[:_MOST_COUNTS]) + bytes(8)
 
 
 GETRUSAGE_CALL = bytes.fromhex("b862000000") + SYSCALL  # mov eax, getrusage
