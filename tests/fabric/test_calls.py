@@ -36,6 +36,12 @@ def test_a_file_gets_nothing_beside_it_unless_its_shared_pointer_is_in_use(build
     assert list(folder.iterdir()) == [cells]
 
 
+def test_a_shared_pointer_follows_its_file_when_the_folder_is_renamed(build, tmp_path):
+    (tmp_path / "out").mkdir()
+    run_ranks(["env", f"FOLDER={tmp_path}", build("rare_calls.c", compiler=OPEN_MPI_4), "rotate"], 2)
+    assert {file.name: file.read_text() for file in tmp_path.glob("o*/*")} == {"records": "headheadnote"}
+
+
 @pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions", "to_itself"])
 def test_a_rare_call_works_under_mpich(build, name):
     assert run_ranks([build("rare_calls.c"), name], 2, machines=2) == ["done\n"] * 2

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/wait.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { CELLS = 100000 };
@@ -208,6 +209,17 @@ static void split_writes(void) {
     MPI_File_close(&file);
 }
 
+static void rotate(void) {
+    MPI_File file;
+    assert(!chdir(getenv("FOLDER")));
+    assert(!MPI_File_open(MPI_COMM_WORLD, "out/records", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file));
+    MPI_File_write_ordered(file, "head", 4, MPI_CHAR, MPI_STATUS_IGNORE), MPI_Barrier(MPI_COMM_WORLD);
+    if (!rank) assert(!rename("out", "old") && !mkdir("out", 0777));
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank) MPI_File_write_shared(file, "note", 4, MPI_CHAR, MPI_STATUS_IGNORE);
+    MPI_File_close(&file);
+}
+
 static void fetch_in_order(void) {
     MPI_Win window;
     long one = 1;
@@ -300,7 +312,7 @@ int main(int count, char** arguments) {
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
                DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes) ||
-               DO(long_records) || DO(long_complex));
+               DO(long_records) || DO(long_complex) || DO(rotate));
         MPI_Finalize();
     }
     puts("done");

@@ -18,7 +18,7 @@ struct pointer {
     char* own_name;
     void *file, *communicator;
     struct pointer* next;
-    int common_file;
+    int common_file, folder; /* the second is held, since it may be renamed; or -1 if this rank would choose another */
     unsigned seeks;
     int64_t start; /* where the last seek has put it */
     char stem[PATH_MAX];
@@ -45,17 +45,21 @@ static uint64_t random_number(void) {
 
 #define COMMON_NAME(pointer) common_name(pointer, (char[2 * PATH_MAX]){0})
 static char* common_name(struct pointer* pointer, char* name) {
-    sprintf(name, "%s-%u.lock", pointer->stem, pointer->seeks);
+    sprintf(name, "%s-%u.lock", pointer->folder < 0 ? pointer->stem : strrchr(pointer->stem, '/') + 1, pointer->seeks);
     return name;
 }
 
 /* The common file goes beside the opened one, which all ranks see; or else into the working directory. */
-static void choose_stem(struct pointer* pointer, const char* path) {
+static int choose_stem(struct pointer* pointer, const char* path) {
     char folder[PATH_MAX] = "", whole[PATH_MAX];
     const char* slash = strrchr(path, '/');
     if (slash) snprintf(folder, sizeof folder, "%.*s/", (int)(slash - path), path);
-    if ((!slash || access(folder, W_OK) || !realpath(folder, whole)) && !getcwd(whole, sizeof whole)) strcpy(whole, ".");
-    snprintf(pointer->stem, sizeof pointer->stem, "%.4000s/.pointer-%016lx", whole, random_number());
+    if ((!slash || access(folder, W_OK) || !realpath(folder, whole)) && !getcwd(whole, sizeof whole)) strcpy(whole, "/proc/self/cwd");
+    int length = snprintf(pointer->stem, sizeof pointer->stem, "%.4000s/.pointer-%016lx", whole, random_number());
+    if (broadcast(pointer, pointer->stem, sizeof pointer->stem) != SUCCESS) return FAILURE;
+    if ((int)strlen(pointer->stem) == length && !strncmp(pointer->stem, whole, strlen(whole)))
+        pointer->folder = open(whole, O_PATH | O_CLOEXEC);
+    return ((int (*)())bind_call("PMPI_Barrier", NULL, component)->call)(pointer->communicator);
 }
 
 /* Every rank is past its last use. */
@@ -63,7 +67,7 @@ static void remove_common_file(struct pointer* pointer) {
     if (pointer->common_file < 0) return;
     close(pointer->common_file);
     pointer->common_file = -1;
-    unlink(COMMON_NAME(pointer));
+    unlinkat(pointer->folder, COMMON_NAME(pointer), 0);
 }
 
 /* Where Open MPI keeps a file's holder differs between its versions, so the component is made to pass it to us. */
@@ -87,11 +91,10 @@ static int open_file(void* communicator, const char* path, int mode, void* info,
     close(pointer->own_file);
     unlink(pointer->own_name);
     lock();
-    *pointer = (struct pointer){memfd_create("pointer", MFD_CLOEXEC), pointer->own_name, file, communicator, pointers, -1};
+    *pointer = (struct pointer){memfd_create("pointer", MFD_CLOEXEC), pointer->own_name, file, communicator, pointers, -1, -1};
     pointers = pointer;
     unlock();
-    choose_stem(pointer, path);
-    return broadcast(pointer, pointer->stem, sizeof pointer->stem);
+    return choose_stem(pointer, path);
 }
 
 static int seek(void* file, int64_t offset, int whence) {
@@ -111,7 +114,7 @@ static int close_file(void* file) {
     struct pointer* pointer = *at;
     if (pointer) *at = pointer->next;
     unlock();
-    if (pointer) remove_common_file(pointer);
+    if (pointer) remove_common_file(pointer), close(pointer->folder);
     return CALL(file_close, file);
 }
 
@@ -119,7 +122,7 @@ EXPORT int mca_sharedfp_lockedfile_request_position(struct holder* holder, int b
     if (!is_on_ob1()) return CALL(request_position, holder, bytes, position);
     if (wanted_holder) return *wanted_holder = holder, SUCCESS;
     struct pointer* pointer = holder->pointer;
-    if (pointer->common_file < 0) pointer->common_file = open(COMMON_NAME(pointer), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
+    if (pointer->common_file < 0) pointer->common_file = openat(pointer->folder, COMMON_NAME(pointer), O_RDWR | O_CREAT | O_CLOEXEC, 0644);
     int file = pointer->common_file;
     int64_t taken = 0;
     if (TEMP_FAILURE_RETRY(fcntl(file, F_SETLKW, &(struct flock){F_WRLCK}))) return FAILURE;
