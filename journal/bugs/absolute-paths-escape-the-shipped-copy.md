@@ -12,6 +12,9 @@ Status: open
 | --- | --- |
 | Give the package its copy's `__file__` | It then silently missed files outside itself. |
 | Mount an overlay on the project, in a user namespace; tried with shell commands, outside Ebbtide | The user's file was kept. But an append to a file of another group failed with `EOVERFLOW`, and renaming a folder with `EXDEV`. An input that was rewritten there kept its old contents outside, which `submit` would upload. |
-| Lead Python's `open` to the copy; rejected by reasoning | Compiled code and child programs would still use the original, so one job would see two versions. |
+| Lead Python's `open` to the copy; a prototype within a first build | The user's file was kept. But a constructor that wrote a deck, and ran a program on it, failed: the program read the old deck. |
+| Copy each such file at its audit event, and put it back after the build; a prototype too | A line that another writer had appended meanwhile was destroyed, and a child program's write was not seen. |
+
+The manual of 637d5ffb also says that such a package's files are live, so a job may steer by one.
 
 **Test.** `tests/known_issues/test_absolute_paths_at_submission.py`.

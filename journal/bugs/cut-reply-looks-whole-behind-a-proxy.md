@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A block's raw state, the only reply with neither a length nor an end mark, now has a length. The client asks again for JSON that does not end, and for an object that is shorter than it asked.
 
+A refusal was at first not checked so. A 404 whose body was cut passed for a proxy's own, and stopped `run`. It is now asked for again too, which adds no work to an answer that succeeds.
+
 **Test.** `tests/cli/test_cut_replies.py`.

@@ -17,4 +17,6 @@ Status: partly fixed
 `check` only names a file whose contents follow the clock, since it cannot tell an answer from a log. `tests/known_issues/test_other_starts.py` shows all three.
 
 No rule can mend the first or the last without failing right jobs. Every package fills caches as it is used, and those look like a tally. A log of the time taken and an answer drawn from the clock can have the same bytes.
+A prototype compared the plain globals of all loaded packages round eight right calls of SciPy, h5py and Numba. It found the tally, but also four of Numba's own, among them the counter `_unique_var_count`.
+Leaving out private names would pass those eight, and miss any private tally. Each look took 45 to 136 ms on a busy host, which every rank would pay at every save. It was not kept.
 A gzip stream's end does not exist until it is closed, as after a kill under `mpiexec`; closing it at a save would change the file of a job that goes on.

@@ -10,6 +10,8 @@ Status: partly fixed
 
 **What was rejected.** Passing over ".", as both testers proposed. The checkpoint of a job that kept a tally in a file looks the same as that of one that wrote nothing, so the new job would silently go on without the tally.
 
+Stopping the new job at its first use of a missing file, as 0.5.0 did, was considered and not built: a job that first asks whether its tally exists would never open it.
+
 **Still open.** A job that wrote no file needs `--variables new` too.
 
 **Test.** `tests/data/test_origin.py` has the message, and `tests/known_issues/test_older_origin.py` the refusal.

@@ -15,6 +15,8 @@ do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. 
 
 **Left.** Untraced ranks share the host's `/dev/shm`. So such a job gives one host's answer under `ebbtide.run`, and that of separate nodes on a cluster. Mounts of their own would need
 namespaces, and would hide the shared memory that the caller has made for them.
+That was tried with shell commands, with the caller's segment bound into a private `/dev/shm`. The caller saw writes to it, but not a segment that was made inside, and removing the bound one failed with `EBUSY`.
+Both work under `ebbtide.run` today.
 
 Two more differences have no test of their own. The blocks of `ebbtide.run` share the caller's folder, as under `mpiexec`, so they race for a scratch file of one name, which private mode allows.
 And they find what the caller's own call of the constructor did to files and the environment. Four of the 708 jobs of `python -m tests.corpus --site run` have such constructors: two fail aloud, and two give other answers.

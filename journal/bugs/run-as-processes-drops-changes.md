@@ -25,6 +25,9 @@ packages' seeds and registries, and the positions of files and generators.
 - a setting of a known package that its row in the table lacks, and a patch to Python or NumPy by `setattr`, `mock` or a local name;
 - one to a global that differs in every process, if the job's code could not reach that global when its class was defined.
 
+A prototype counted the running test's fixtures as the caller's code. Two tests whose fixtures made a setting were then refused by name, in place of a wrong answer.
+But so was a right test, whose fixture only read from the job's compiled module. That would spread [another bug](run-refuses-a-right-script.md) to tests that pass today, so it was not kept.
+
 [Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
 
 **Test.** `tests/rank/test_run.py` and `tests/rank/test_run_unreadable.py`. `tests/known_issues/test_run.py` has a fixture's setting; the rest of what remains has no test of its own.

@@ -17,4 +17,6 @@ Comparing every global of every loaded module was considered. It makes the calle
 **Still open.** A change to a value that a cached function keeps for some arguments is dropped: `tests/known_issues/test_run.py`. So are a private attribute that a class's own pickling leaves out,
 and an early seed of `random` after which over 12,000 numbers were drawn before Ebbtide's import.
 Comparing each cached value with a new call [destroyed a file](run-replayed-cached-calls.md), and was undone. Without such a call nothing shows a change, and carrying every value would give all blocks the caller's generators and scratch names.
+A prototype that needs no such call read the entries of the caller's cache, and compared them with those that the block's own calls had made. It caught the changed option.
+But it also refused two right scripts, whose caller had used a cached work array, or had a scratch name in a cached dict. It was not kept.
 For the same reason a cached value that the caller drew from a global generator is drawn anew in a block, and differs.

@@ -6,6 +6,10 @@ Status: open
 
 **Cause.** A checkpoint of 0.5.0 with files is set aside, and the job falls back on its origin, which has the same format.
 
-**Fix.** None yet. Laying the origin's files out as shipped ones could give a silent wrong answer: 0.5.0 kept a version for each worker, and merged it with what the new constructor wrote, whereas a constructor now could empty it. Let such jobs end before the upgrade, or submit both again.
+**Fix.** None yet. Laying the origin's files out as shipped ones could give a silent wrong answer: 0.5.0 kept a version for each worker, and merged it with what the new constructor wrote, whereas a constructor now could empty it. Nothing in either checkpoint shows whether the new job's constructor does so.
+The origin may also hold variables, which ranks cannot take. No conversion was built.
+
+**The work is kept.** With 0.5.0's own wheel, the failed job's newest states and files could still be fetched. A job that shipped those files, and started `--from` it with `--variables new`, gave the right answer.
+The error advised only `--variables new`, which drops the files; it now gives this way.
 
 **Test.** `tests/known_issues/test_older_origin.py`.

@@ -8,6 +8,9 @@ Status: partly fixed
 
 **Fix.** When a program is refused as different, the client packs the same files in the older layout, and the controller compares those. With ed243df4's own wheel, small and large directories and standard input then repeated, and changed files were refused.
 
-**Left.** The older packer followed outward links, rewrote inner ones, dropped folders' special bits and shipped secrets. A directory with any of those is still refused, since comparing less would accept changed files as the old job.
+Inner links are now rewritten as the older packer did, and folders' special bits are dropped. With that wheel, relative, absolute, chained and dangling links and a setgid folder repeated, and a repointed link was refused.
+Only a refused submission does this work.
+
+**Left.** The older packer followed outward links, and shipped secrets. A directory with either is still refused, since comparing less would accept changed files as the old job.
 
 **Test.** `tests/upgrade/test_repeated_programs.py`. What is left is in `tests/known_issues/test_clients.py`.

@@ -2,24 +2,23 @@
 
 import http.client
 import threading
-from contextlib import closing
+from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
 import pytest
 
+from ebbtide.client import RefusedError
 from ebbtide.client.access import Access, read_access
 from ebbtide.client.transport import Transport
 from tests.job.test_shipping import JOB
 
 
-@pytest.mark.parametrize(("kind", "size"), [("json", None), ("octet-stream", 9)])
-def test_a_part_of_a_reply_is_asked_for_again(kind, size):
-    replies = [b"", b"[1, 2", b"[1, 2, 3]"]
-
+@contextmanager
+def answered_with(status, kind, replies):
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self):
-            self.send_response(200)
+            self.send_response(status)
             self.send_header("Content-Type", f"application/{kind}")
             self.end_headers()
             self.wfile.write(replies.pop(0))
@@ -27,10 +26,21 @@ def test_a_part_of_a_reply_is_asked_for_again(kind, size):
     with HTTPServer(("127.0.0.1", 0), Proxy) as server:
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
-            transport = Transport(Access([f"http://127.0.0.1:{server.server_port}"], "token"), 30)
-            assert transport.request("GET", "/", None, None, size=size) == b"[1, 2, 3]"
+            yield Transport(Access([f"http://127.0.0.1:{server.server_port}"], "token"), 30)
         finally:
             server.shutdown()
+
+
+@pytest.mark.parametrize(("kind", "size"), [("json", None), ("octet-stream", 9)])
+def test_a_part_of_a_reply_is_asked_for_again(kind, size):
+    with answered_with(200, kind, [b"", b"[1, 2", b"[1, 2, 3]"]) as transport:
+        assert transport.request("GET", "/", None, None, size=size) == b"[1, 2, 3]"
+
+
+def test_a_part_of_a_refusal_is_asked_for_again():
+    refusal = b'{"error": "there is no such job"}'
+    with answered_with(404, "json", [b"", refusal[:9], refusal]) as transport, pytest.raises(RefusedError):
+        transport.request("GET", "/", None, None)
 
 
 def test_a_blocks_state_comes_with_its_length(shared_cluster, tmp_path):

@@ -15,10 +15,11 @@ import ebbtide
 class Odd(ebbtide.Job):
     blocks = 1
     def __init__(self, ending="big"): self.ending = ending
-    def setup(self, block): return {}
-    def step(self, block, state):
-        if self.ending == "raises":
+    def setup(self, block):
+        if self.ending == "raises":  # before any step, since `resume --wait` returns once it sees the job running
             raise ValueError("\\x1b]0;title\\x07")
+        return {}
+    def step(self, block, state):
         block.write("u", [1.0], slice(1), 1)
         time.sleep(0.05)
         return self.ending != "never"

@@ -446,3 +446,11 @@ def test_a_name_that_the_job_has_removed_never_means_a_file_that_has_come_back(s
     out, err = process.communicate(timeout=PATIENCE_S)
     assert (out.split(), (case / "scratch").read_text()) == ([b"ready", b"new", b"case"], "old\n")
     assert b"in vain" not in err
+
+
+@pytest.mark.parametrize("line", ["({}; echo last) > out.log", "({}; echo last) | cat | sort > out.log"])
+def test_the_file_that_takes_the_commands_output_is_not_replaced(cluster, case, line):
+    (case / "out.log").touch()
+    command = line.format(f"{BIN}/ebbtide run -C {cluster.directory} -n 1 chmod 600 out.log")
+    subprocess.run(command, shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
+    assert (case / "out.log").read_text() == "last\n"

@@ -5,19 +5,24 @@ from ebbtide.local.check_job import check
 JOB = """
 import atexit, multiprocessing, ebbtide
 def first(): return int(ebbtide.Input("data")[0])
-def read_on(data): return sum(int(data[1]) for _ in range(20))
+wanted = multiprocessing.get_context("fork").Semaphore(0)
+def read_on(data):  # until the next step, so that it spans the boundary at any speed
+    seen = {int(data[1])}
+    while not wanted.acquire(timeout=0.05): seen.add(int(data[1]))
+    return seen
 class Ahead(ebbtide.Job):
     blocks = 2
     def __init__(self):
         self.pool = multiprocessing.get_context("fork").Pool(1)
-        atexit.register(lambda: (self.pool.close(), self.pool.join()))  # terminating a busy pool can hang Python
+        atexit.register(lambda: (wanted.release(), self.pool.close(), self.pool.join()))  # or Python's exit can hang
         assert self.pool.apply(first) == 7
         self.data = ebbtide.Input("data")
     def setup(self, block):
         self.next = self.pool.apply_async(read_on, [self.data])
         return {}
     def step(self, block, state):
-        assert self.next.get() == 160
+        wanted.release()
+        assert self.next.get() == {8}
         self.setup(block)
 """
 

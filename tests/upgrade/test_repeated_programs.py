@@ -16,9 +16,8 @@ def send_as_before(client, folder, files, links):
     now = prepare(config)
     spec = structs.replace(now.spec, program=structs.replace(now.spec.program, start=""))
     size = sum(file.stat().st_size for file in files)
-    older = upload.with_files(
-        api.Submission(spec, b""), Plan(folder, folder, "", files, size, links, keeps_times=True), ()
-    )
+    plan = Plan(folder, folder, "", files, size, links, keeps_times=True, is_older_layout=True)
+    older = upload.with_files(api.Submission(spec, b""), plan, ())
     return client.send(older, folder.name).id, lambda: client.send(prepare(config), folder.name).id
 
 
@@ -26,7 +25,11 @@ def send_as_before(client, folder, files, links):
 def test_it_is_the_same_job_unless_a_file_has_changed(client, tmp_path, monkeypatch, inline_bytes):
     monkeypatch.setattr(upload, "INLINE_BYTES", inline_bytes)
     write(tmp_path, {"deck": "1", "mesh/wing": "2"})
-    job, repeat = send_as_before(client, tmp_path, sorted(tmp_path.rglob("*")), {})
+    files, links = sorted(tmp_path.rglob("*")), {tmp_path / "latest": "deck", tmp_path / "mesh/used": "../deck"}
+    (tmp_path / "latest").symlink_to("deck")
+    (tmp_path / "mesh/used").symlink_to(tmp_path / "latest")
+    (tmp_path / "mesh").chmod(0o2755)
+    job, repeat = send_as_before(client, tmp_path, files, links)
     assert repeat() == job
     write(tmp_path, {"mesh/wing": "3"})
     with pytest.raises(RefusedError, match="different job"):

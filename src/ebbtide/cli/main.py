@@ -126,6 +126,9 @@ def cli() -> None:
 
 
 def main() -> None:
+    while (lowest := os.open(os.devnull, os.O_RDWR)) <= 2:  # or a file would take a closed stream's number and output
+        os.set_inheritable(lowest, True)
+    os.close(lowest)
     sys.set_int_max_str_digits(0)  # a job's result may be an integer of any length
     # Or importing NumPy spins for 0.1 s on every core. OpenBLAS still reads this old name, which no job inherits.
     os.environ.setdefault("GOTO_NUM_THREADS", "1")

@@ -204,6 +204,7 @@ def result(
         raise click.UsageError("--iterations goes with --outputs, --array or --arrays")
     if save and save.suffix not in (*files.SUFFIXES, ".json"):
         raise click.UsageError("--save takes a name that ends in .npy, .npz, .h5, .hdf5 or .json")
+    job = client.job(job).id  # its name may pass to another job between two requests
     if folder:
         missed, paths = client.missed_files(job), client.save_files(job, folder)
         output.remark(f"Wrote {_some(paths)}" if paths else f"Job {job} has stored no files.")

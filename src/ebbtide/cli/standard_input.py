@@ -38,7 +38,12 @@ def standard_input() -> Iterator[str | None]:
     (remark := threading.Timer(SLOW_INPUT_S, output.remark, [waiting])).start()
     with tempfile.NamedTemporaryFile(prefix="ebbtide-stdin-") as copy:
         try:
-            copy.writelines(iter(_next_piece, b""))
+            for piece in iter(_next_piece, b""):
+                if copy.tell() >= MOST_STREAMED_BYTES and stat.S_ISCHR(os.fstat(0).st_mode):
+                    raise ClientError(
+                        "standard input is a device that may never end; pipe a part of it, with `head -c`"
+                    )
+                copy.write(piece)
         finally:
             remark.cancel()
         copy.flush()

@@ -59,7 +59,7 @@ def delete(client: Client, jobs: tuple[str, ...], yes: bool) -> None:
             raise click.UsageError(f"that would delete {amount} for good; add --yes")
         click.confirm(f"Delete {amount} for good?", abort=True, err=True)
     refused = False
-    for job in chosen:
+    for job in client.ids_of(*chosen):
         try:
             (deletion,) = client.delete(job)
         except RefusedError as error:

@@ -4,6 +4,7 @@ One rule protects the user's own work: only the very version that was shipped is
 Each name of the job's copy stands for one real path, so no link that was shipped is followed.
 """
 
+import copy
 import errno
 import filecmp
 import os
@@ -19,6 +20,8 @@ from pathlib import Path
 from msgspec import structs
 
 from ebbtide.base.userfiles import copy_access, overwrite
+from ebbtide.client.own_output import output_files
+from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.job.loading.ignoring import UNLESS_SPELT
 from ebbtide.job.loading.shipping import OTHER_NAMES
 from ebbtide.job.loading.whole_folder import plan_folder
@@ -50,12 +53,17 @@ class ShippedFolder:
         self.versions = {path: _version(path) for path in (*plan.files, *plan.links)}
         self.above = set(plan.above)
         self.withheld = {path: _version(path) for path in plan.withheld}
+        self.outputs = set[Path]()  # what is still to be written there would be lost if they were replaced
 
     def is_as_shipped(self, path: Path) -> bool:
-        return self.versions.get(path) == _version(path) and os.path.realpath(path.parent) == str(path.parent)
+        is_unchanged = path not in self.outputs and self.versions.get(path) == _version(path)
+        return is_unchanged and os.path.realpath(path.parent) == str(path.parent)
 
     def update(self, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> Outcome:
-        return _Update(self, reader, trees, job).run() if trees else Outcome()
+        (known := copy.copy(self)).outputs = output_files()
+        if trees and (start := Path(trees[0].start)) != Path(f"_{self.root}") and not start.is_relative_to(SHIPPED_AT):
+            known.versions, known.withheld = {}, {}  # the job was given another directory
+        return _Update(known, reader, trees, job).run() if trees else Outcome()
 
 
 def name_missed(listed: Sequence[Entry], root: Path, start: str) -> list[str]:
@@ -103,7 +111,8 @@ class _Update:
 
     def run(self) -> Outcome:
         """Nothing is removed until all is in place that can be, so a return that is cut short loses no moved file."""
-        paths = sorted(self._entries)
+        if (paths := sorted(self._entries)) and not self._folder.root.exists():
+            self._outcome.failures.append(f"{self._folder.root} has been moved or removed; the files go to that name")
         in_the_way = {path for path in paths if self._changes_kind(path, self._entries[path])}
         later = {path for path in paths if in_the_way and not in_the_way.isdisjoint((path, *path.parents))}
         try:
@@ -247,6 +256,10 @@ class _Update:
         """The job did not know of a link that was left out, so its files go where `mkdir -p` would have put them."""
         if _is_folder(place) or (place.is_dir() and place not in self._folder.versions):
             self._folders[path] = place
+            with suppress(OSError):
+                is_unshipped = path not in self._folder.versions and UNLESS_SPELT.isdisjoint(path.parts)
+                if is_unshipped and any(path / n not in self._entries for n in os.listdir(place)):
+                    self._outcome.remarks.append(f"{self._shown(path)}, which was not shipped, still has older files")
             return
         place = self._beside(place) if os.path.lexists(place) else place
         place.mkdir(stat.S_IMODE(entry.mode) | stat.S_IRWXU)
@@ -278,6 +291,8 @@ class _Update:
             has_its_owner = self._write(draft, entry, model)
             if os.path.lexists(place) and (_is_folder(place) or not self._folder.is_as_shipped(place)):
                 if _are_alike(draft, place):
+                    if path in self._folder.versions:  # as when two runs have each appended the same line
+                        self._outcome.remarks.append(self._kept(path, "the job's version is the same"))
                     return
                 if is_secret and not os.path.lexists(old := place.with_name(f".{place.name.lstrip('.')}.{self._job}")):
                     place.rename(old)  # the job may have moved its folder, and has had no copy to keep there
@@ -342,6 +357,8 @@ class _Update:
     def _kept(self, path: Path, consequence: str) -> str:
         if path not in self._folder.versions:
             why = "was not shipped"
+        elif path in self._folder.outputs:
+            why = "takes this command's output"
         else:
             why = "holds other files" if self._folder.is_as_shipped(path) else "has changed since it was shipped"
         return f"kept {self._shown(path)}, which {why}; {consequence}"

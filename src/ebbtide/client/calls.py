@@ -224,6 +224,9 @@ class Client(DataCalls):
                 held = HeldFiles(Path(folder))
                 for member, element in members.items():
                     jobs.append(self._submit(element, member, sources[element.from_job], written[member], held.plan))
+        except UnreachableError as error:  # whose own advice is for one job
+            advice = f"Repeat the array with `--submission-id {key}`, which adds only the jobs that were not made"
+            raise UnreachableError(f"{error.__cause__ or error}. {advice}") from None
         except BaseException:
             if jobs:
                 log.warning(
@@ -280,7 +283,7 @@ class Client(DataCalls):
                 job = self._post("/v1/jobs", api.JobStatus, rest, key, noted=rest.spec, wait_s=wait_s)
         except UnreachableError as error:
             made = f"The job may have been made, as {self.job_id(key)}; `--submission-id {key}` makes no second one"
-            raise UnreachableError(f"{error}. {made}") from None
+            raise UnreachableError(f"{error}. {made}") from error
         except RefusedError as error:
             if error.code != api.DIFFERENT_JOB:
                 raise
@@ -310,14 +313,31 @@ class Client(DataCalls):
 
     def delete(self, *jobs: str) -> list[api.Deletion]:
         """Deletes ended jobs for good, with all that they store. Stops at the first that is refused."""
-        return list(map(self._delete, jobs))
+        return list(map(self._delete, self.ids_of(*jobs)))
+
+    def ids_of(self, *jobs: str) -> list[str]:
+        """The jobs that these ids and names mean now, each once. An unknown or damaged one keeps its word."""
+
+        def id_of(word: str) -> str:
+            try:
+                return word if re.fullmatch("j[0-9a-f]{10}", str(word)) else self.job(word).id
+            except UnreachableError:
+                raise
+            except ClientError:
+                return word
+
+        return list(dict.fromkeys(map(id_of, jobs)))
 
     def _delete(self, job: str) -> api.Deletion:
         """Asks again while the store frees the space, which for ranks' images can take longer than one request."""
         path, key = f"{job_path(job, 'delete')}?wait={POLL_S}", _checked_key(None)
         deadline = time.monotonic() + ERASE_S
         while True:
-            deletion = self._post(path, api.Deletion, None, key, wait_s=POLL_S)
+            try:
+                deletion = self._post(path, api.Deletion, None, key, wait_s=POLL_S)
+            except UnreachableError as error:
+                advice = "Repeat this only with its id, since its name may now mean an older job"
+                raise UnreachableError(f"{error}. {job} may have been deleted. {advice}") from None
             if deletion.erased or deletion.denial or time.monotonic() > deadline:
                 return deletion
 

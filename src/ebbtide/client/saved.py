@@ -1,6 +1,7 @@
 """Reads one job's newest checkpoint for the client, and deals with any damage that it meets."""
 
 import os
+import secrets
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
@@ -279,9 +280,17 @@ class SavedData:
 
 
 def _save(path: Path, reads: Iterable[Callable[[], Buffer]]) -> Path:
+    """A link is replaced, and not the file behind it, which the job may have left alone."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with userfiles.replacing(path) as draft, open(draft, "wb") as destination:
+    is_link = path.is_file() and (path.is_symlink() or path.stat().st_nlink > 1)
+    own = path.with_name(f".ebbtide-{secrets.token_hex(6)}") if is_link else path
+    with userfiles.replacing(own) as draft, open(draft, "wb") as destination:
+        if is_link:
+            userfiles.copy_access(path, draft)
+            os.utime(draft)
         destination.writelines(in_background(reads))
+    if is_link:
+        own.replace(path)
     return path
 
 

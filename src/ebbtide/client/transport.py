@@ -171,7 +171,8 @@ class Transport:
 def _read_whole(response: http.client.HTTPResponse) -> bytes:
     """A proxy that speaks HTTP/1.0 to the controller cannot see a cut, and passes on the part as a complete reply."""
     reply = response.read()
-    if response.status == http.client.OK and response.headers.get_content_type() == "application/json":
+    has_body = response.status == http.client.OK or response.status >= http.client.BAD_REQUEST
+    if has_body and response.headers.get_content_type() == "application/json":
         try:
             msgspec.json.decode(reply, type=msgspec.Raw)
         except msgspec.DecodeError:

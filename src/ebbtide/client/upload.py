@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from ebbtide.client.errors import ClientError
 from ebbtide.client.objects import objects_to_write
+from ebbtide.client.own_output import output_files
 from ebbtide.client.transport import Transport
 from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.loading import shipping
@@ -61,6 +62,7 @@ class _DiscardedObjects:
 
 def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFile]) -> api.Submission:
     """Adds the job's files and inputs to a submission that has no code yet."""
+    files = replace(files, own_logs=frozenset(output_files()))
     if files.size > INLINE_BYTES:
         return LargeSubmission(**structs.asdict(submission), large=LargeFiles(files, inputs, b"", files.versions))
     submission, compared = structs.replace(submission, code=_packed(files)), _packed(_as_compared(files))
@@ -135,20 +137,23 @@ def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
 
 
 def as_packed_without_real_paths(submission: api.Submission, scratch: Path) -> api.Submission | None:
-    """A program as it was sent before bundles had real paths. None if it has links, which were then rewritten."""
+    """A program as it was sent before bundles had real paths. None if it has a secret, or a link that leads out."""
     if not ((program := submission.spec.program) and program.start):
         return None
     if not (files := submission.large.files if isinstance(submission, LargeSubmission) else None):
         shipping.unpack(submission.code, scratch)
         added = {name: scratch / name for name in [program.stdin] if name}
         files = Plan(scratch, scratch, "", sorted(scratch.rglob("*")), 0, added=added, keeps_times=True)
-    own = [path for path in files.files if files.root / program.start in path.parents]
-    if files.links or files.withheld or any(path.is_symlink() for path in own):
+    home, top = files.root / program.start, os.path.realpath(files.root)
+    own = [path for path in (*files.files, *files.links) if home in path.parents]
+    ends = {one: files.root / os.path.realpath(one).removeprefix(top).lstrip("/") for one in own if one.is_symlink()}
+    if files.withheld or not all(end.is_relative_to(home) for end in ends.values()):
         return None
+    own, links = [one for one in own if one not in ends], {one: os.path.relpath(ends[one], one.parent) for one in ends}
     spec = structs.replace(submission.spec, program=structs.replace(program, start=""))
     fields = {field: getattr(submission, field) for field in api.Submission.__struct_fields__}
     older = structs.replace(api.Submission(**fields), spec=spec, code=b"")
-    return with_files(older, replace(files, root=files.root / program.start, files=own, above=[]), ())
+    return with_files(older, replace(files, root=home, files=own, links=links, above=[], is_older_layout=True), ())
 
 
 def _size(source: InputFile) -> int:

@@ -84,10 +84,12 @@ def serving(answer: Callable[..., Any]) -> Iterator[None]:
 
 def ask(*request: Any) -> Any:
     """Raises JobError if the answer is one, or if no ancestor of this process serves."""
+    pause_s = _POLL_S
     while (reply := _ask_ancestors(request)) is None:
         if int(os.environ.get(SERVED_AT_TIMES, 0)) not in _ancestors():
             raise JobError("an input can be read only by the job's own process, and by those that it has started")
-        time.sleep(_POLL_S)
+        time.sleep(pause_s)
+        pause_s = min(2 * pause_s, _RETRY_S)  # each try holds a socket, which puts a save or a move off
     if isinstance(reply, JobError):
         raise reply
     return reply

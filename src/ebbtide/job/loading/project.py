@@ -58,6 +58,8 @@ class Plan:
     withheld: list[Path] = field(default_factory=list)  # secrets that nobody named. A rank that opens one is stopped
     copies: dict[Path, Path] = field(default_factory=dict)  # to be read in the place of some of the files
     versions: dict[Path, tuple[int, int, int]] = field(default_factory=dict)  # that files and inputs must still have
+    own_logs: frozenset[Path] = frozenset()  # files that take this command's output, and so may grow meanwhile
+    is_older_layout: bool = False  # as before bundles had real paths: links have no time, and folders no special bits
 
     def remark(self, what: str, paths: Iterable[Path]) -> None:
         """Tells the user of these files, if there are any."""

@@ -33,6 +33,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
     paths = {str(path.relative_to(chosen.root)): path for path in chosen.files} | chosen.added
     written, twins = [], _hard_links(paths) if chosen.above else {}
     paths = {name: chosen.copies.get(path, path) for name, path in paths.items()}
+    times_links, dropped_bits = (False, 0o7000) if chosen.is_older_layout else (chosen.keeps_times, 0)
     try:
         versions = {path: chosen.versions.get(path) or version_of(path) for path in paths.values()}
         with zipfile.ZipFile(file, "w") as zipped:
@@ -40,7 +41,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 if name in twins:
                     continue
                 status = path.stat()
-                member = _member(name + "/" * stat.S_ISDIR(status.st_mode), status.st_mode)
+                member = _member(name + "/" * stat.S_ISDIR(status.st_mode), status.st_mode & ~dropped_bits)
                 if chosen.keeps_times and name not in chosen.added:
                     member.comment = b"%d" % status.st_mtime_ns
                 if member.is_dir():
@@ -52,14 +53,14 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 written.append((path, member))
             for path, target in sorted((chosen.links | _links_for_secrets(chosen)).items()):
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
-                member.comment = b"%d" % path.lstat().st_mtime_ns if chosen.keeps_times else b""
+                member.comment = b"%d" % path.lstat().st_mtime_ns if times_links else b""
                 zipped.writestr(member, os.fsencode(target))
             for name, first in twins.items():
                 zipped.writestr(_member(name, _HARD_LINK), first)
             if chosen.above:
                 zipped.writestr(_member(ABOVE_MEMBER, stat.S_IFREG | 0o444), b"\0".join(map(bytes, chosen.above)))
         for path, member in written:
-            if _crc_of(path) != member.CRC or version_of(path) != versions[path]:
+            if path not in chosen.own_logs and (_crc_of(path) != member.CRC or version_of(path) != versions[path]):
                 raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
     except UnicodeError as error:
         raise JobError(f"cannot ship {path}: {error}") from None

@@ -98,7 +98,8 @@ class Failures:
         if manifest.term == ORIGIN_TERM and written and attempt.spec.variables != "new":
             attempt.failed = (
                 f"the saved job has files that cannot be given to processes, such as {written[0].name}. "
-                "If its states are enough, submit this job with --variables new"
+                "To go on, fetch this job's with `result --files`, and ship them with a new job "
+                "that starts --from this one, with --variables new"
             )
         elif own := [file for file in written if manifest.term != ORIGIN_TERM and file.term != ORIGIN_TERM]:
             attempt.failed = attempt.loss = f"an earlier release saved the job, with files such as {own[0].name}"

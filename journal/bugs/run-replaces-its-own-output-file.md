@@ -1,0 +1,17 @@
+# `run > out.log` replaces `out.log`, and loses the output
+
+Status: partly fixed
+
+**Found by** an independent tester (a model). A script ended with `chmod -R` or `mv *.log results`. None of its 22 MB of output was left, and the status was 0.
+
+**Cause.** The empty `out.log` is shipped like any file. It was still empty when the files came back, so the job's copy took its place, and the output went to the file that had been removed.
+
+**Fix.** A file that takes the command's output is never replaced or removed, also if pipes lead there, as with `| tee out.log`. It is kept and named, like one that has changed.
+
+With `2>&1 | tee run.log`, the command's own remarks also changed the log while it was shipped, which refused 26 of 40 submissions. Such a file may now grow meanwhile.
+
+**Cost.** One look at each process's standard input at submission, and when the files come back; the time was not measured. If the job itself writes that name, its version comes as `out.log.JOB`, even if it has printed nothing.
+
+**Still open.** A script that reads that file, or moves it, has the version that was shipped, without the output. Withholding the file would fail right scripts that only `tar` or move the folder, so that was not built.
+
+**Test.** `tests/programs/test_run.py` and `tests/cli/test_odd_streams.py`. What is left is in `tests/known_issues/test_clients.py`.

@@ -1,0 +1,30 @@
+"""Finds the files in which this process's output ends up, as with `> out.log` or `| tee out.log`."""
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+
+def output_files() -> set[Path]:
+    """Follows each pipe to the processes that have it as their standard input, and on to all that those write."""
+    readers = defaultdict[str, list[str]](list)
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError):  # it has ended, or is another user's
+            if (source := os.readlink(f"/proc/{pid}/fd/0")).startswith("pipe:"):
+                readers[source].append(pid)
+    ends = list(_written_by("self", ["1", "2"]))
+    for end in ends:  # which grows meanwhile
+        for pid in readers.pop(end, ()):
+            with suppress(OSError):
+                ends += _written_by(pid, os.listdir(f"/proc/{pid}/fd"))
+    return set(map(Path, ends))
+
+
+def _written_by(pid: str, descriptors: Iterable[str]) -> Iterator[str]:
+    for descriptor in descriptors:
+        with suppress(OSError):
+            if os.lstat(link := f"/proc/{pid}/fd/{descriptor}").st_mode & stat.S_IWUSR:
+                yield os.readlink(link)
