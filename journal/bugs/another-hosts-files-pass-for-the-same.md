@@ -20,4 +20,8 @@ Comparing with what other ranks have loaded misses a library that all load late,
 Two more ways were weighed, and not built. Storing all that might be loaded means 1,676 libraries of 1.1 GiB under `/usr/lib` on the test host, and 537 of 481 MiB in the project's environment, and still misses
 any other folder. A list of just their sizes took 3.8 s to make (one run), has the same gap, and could only stop a job whose hosts differ in a harmless update.
 
+A list of only the loader's cache was tried, with a view to stopping by name. It is cheap: 696 libraries, 35 KB and 10 ms (one run). But it misses the library of the test, which lies in a folder of its own.
+And each of three ordinary programs loads from it late: `libc` to start `sort`, `libssl` and `libz` for `import gzip, ssl`, and `libstdc++` for `import numpy`. One security update would fail such jobs for good,
+since the old file is then gone. So it was not kept.
+
 **Test.** The first three in `tests/snapshot/test_moves.py`. What is open is in `tests/known_issues/test_moves.py`.

@@ -11,4 +11,6 @@ Status: open
 A second parity object for each stripe of pages would pass the test, but leave the fault. Both checkpoints also need the libraries' packs, unchanged files, the code and earlier output, of which the small ones are
 stored just twice. So all that is stored would need a third copy or a second parity: half as many bytes again for any stream of up to 8 MiB, as most saves after the first are.
 
+We deleted each of the 91 pairs among the 14 objects of a small job's two checkpoints. Only the pair of the shared chunk and its parity spoiled both. That job had no libraries, files or output. No fix was built.
+
 **Test.** `tests/known_issues/test_stores.py::test_two_lost_objects_spoil_only_one_of_the_two_kept_checkpoints`.

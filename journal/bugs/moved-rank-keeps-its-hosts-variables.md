@@ -11,4 +11,6 @@ Status: open
 **No fix is possible** in general. Python, shells and libraries copy the values at their start, so replacing the C library's table would leave one process with two values for each.
 Renewing them only at an `exec` was weighed too. A script's `~/x` and its tool's `$HOME/x` would then be two files, where today they are one.
 
+We tried it, by overwriting a variable in a restored rank's memory. Python's `os.environ` kept the old value, while `getenv` and a child of `os.system` had the new. Bash kept the old, and gave that to its children.
+
 **Test.** `tests/known_issues/test_ranks.py`.

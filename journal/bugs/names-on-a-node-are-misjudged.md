@@ -19,4 +19,6 @@ The first three give the answer of `mpiexec` with one rank on each host, and not
 A miss seeks another block's part, or one's own cache. `O_RDWR | O_CREAT` opens a common map, or a node's scratch file. Any rule that stops the first of a pair stops the second, which is right, and
 [one folder for all ranks](../node-local-names.md) corrupts the second in silence. Only the user could say which is meant.
 
+Watching a Python job's `TMPDIR` was tried, and mends the third row. But it stopped a right job whose blocks each keep a SQLite database of one name there, as the manual allows. So it was not kept.
+
 **Test.** `tests/directory/test_node_names.py`. What is left: `tests/known_issues/test_node_names.py`.

@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** The same check catches a solver that has lost the job's variables, which would silently run as separate copies.
 
-**No fix was tried.** The two make the same calls, and differ only in what the user meant. Accepting one accepts the other.
+**No fix was built.** The two make the same calls, and differ only in what the user meant. Accepting one accepts the other: `mpiexec -n 2 env -i ./solver` ran two worlds of one rank, with no warning.
 
 **Test.** `tests/known_issues/test_ranks.py`.

@@ -6,7 +6,7 @@ Status: partly fixed
 
 **Cause.** A host was checked for less than its jobs need.
 
-**Fix.** An own host is `unfit` if its checkpoint folder lacks the store's mark, or if it has no tracing and the cluster no shared folder. If `/var/tmp` is mounted `noexec`, `join` takes `/tmp`, if that is a local disk and is not. The home folder is promised to stay untouched, and a `/tmp` in memory may be too small for jobs that run today. A `noexec` folder that the operator names, or a host with no other, still serves Python jobs; there a program loses only one attempt, and `join` warns of it.
+**Fix.** An own host is `unfit` if its checkpoint folder lacks the store's mark, or if it has no tracing and the cluster no shared folder. If `/var/tmp` is mounted `noexec`, `join` takes `/tmp`, if that is a local disk and is not. The home folder is promised to stay untouched, and a `/tmp` in memory may be too small for jobs that run today. A `noexec` folder that the operator names, or a host with no other, still serves Python jobs; there a program [still loses an attempt](noexec-host-takes-programs.md).
 A Slurm node that reaches the controller by a name for loopback offers the address that leads to the other nodes.
 
 An untraced machine with no shared folder now keeps a job's directory on its own disk, and a job that spans it and another fails by name. So such an own host is `unfit` only beside one that allows tracing.

@@ -10,4 +10,7 @@ Status: open
 
 **No fix is possible** that keeps both the limit and the work: such ranks exist only while their machines are paid for. Refusing these jobs would refuse many that complete today.
 
+Two ways to save a connection as a last resort were tried outside Ebbtide. `TCP_REPAIR` is refused to an ordinary user. A connection could come back as reset, but a shell's `read` loop and `cat | wc`
+both took a reset for the end of their input, and exited with 0. That would trade lost work for a wrong answer.
+
 **Test.** `tests/known_issues/test_ranks.py`.

@@ -91,7 +91,7 @@ bool has_buffered_sends(void);
 void replace_buffered_send(const struct binding* mpi, const intptr_t arguments[6], void** request);
 int start_in_order(const struct binding* mpi, int count, void** requests);
 void forget_buffered_send(const struct binding* mpi, void** request);
-int as_bytes(const struct binding* mpi, int64_t count, int type, int rank, int piece_bytes);
+intptr_t as_bytes(const struct binding* mpi, int64_t count, intptr_t type, int rank, int piece_bytes);
 bool accumulate_in_parts(const struct binding* mpi, const intptr_t arguments[12], bool must_complete);
 int reducible_type(int type, int operation);
 bool is_on_ob1(void); /* or else the job began with an earlier release, which put Open MPI on `cm` */

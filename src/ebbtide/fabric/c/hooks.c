@@ -97,8 +97,8 @@ LOCK(Win_lock, c, (a = OPEN_MPI_SHARED, c ^= OPEN_MPI_NOCHECK)) LOCK(Win_lock_al
 BOTH_HOOKS(Win_flush_local, enter_call(); if (mpi->open_mpi_world) FLUSH_ALL(b), leave_call())
 
 enum { OWN_PIECE = 4096, PIECE = 100 << 10 }; /* at least. MPICH copies a Put or a Get of a rank's own window whole */
-#define AS_BYTES(count, type, ...) int bytes = as_bytes(mpi, count, type, __VA_ARGS__); type = bytes ?: type
-#define FREE_BYTES if (bytes) ((int (*)(int*))bind_call("PMPI_Type_free", NULL, mpi->call)->call)(&bytes)
+#define AS_BYTES(count, type, ...) word bytes = as_bytes(mpi, count, type, __VA_ARGS__); type = bytes ?: type
+#define FREE_BYTES if (bytes) ((int (*)(word*))bind_call("PMPI_Type_free", NULL, mpi->call)->call)(&bytes)
 #define TRANSFER(name, counts, ...) BOTH_HOOKS(name, __VA_ARGS__, FREE_BYTES) LARGE_HOOK(name, counts, __VA_ARGS__, FREE_BYTES)
 TRANSFER(Put, b | f, AS_BYTES(f, g, d, PIECE)) TRANSFER(Rput, b | f, AS_BYTES(f, g, d, PIECE))
 TRANSFER(Get, b | f, AS_BYTES(b, c, d, PIECE)) TRANSFER(Rget, b | f, AS_BYTES(b, c, d, PIECE))
