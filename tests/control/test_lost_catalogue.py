@@ -1,5 +1,7 @@
 """The catalogue of ended jobs is rebuilt from a store that is incomplete, shared, or has leftovers."""
 
+import asyncio
+
 import pytest
 from msgspec import structs
 
@@ -13,6 +15,7 @@ from ebbtide.control.shell.stopped_jobs import StoppedJobs
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine
 from tests.control.test_archive import archive, delete, ended, listed, objects
+from tests.control.test_dependencies import after
 from tests.control.world import World
 
 
@@ -300,3 +303,70 @@ def test_older_records_do_not_delete_what_a_later_attempt_has_archived(world):
     archive(world, job)
     accept_loss(world)
     assert world.status(job).state == "completed"
+
+
+@pytest.mark.parametrize("verb", ["suspend", "cancel"])
+def test_a_completed_job_comes_back_whatever_older_records_have_done_with_it(world, verb):
+    world.commands.suspend(world.now, world.key(), job := world.submit())
+    world.blobs.put(world.core.jobs[job].code_key, [b"code"])
+    world.run(1)
+    backup = dict(world.store)
+    resume(world, job)
+    world.until(lambda: world.status(job).state == "running")
+    world.coordinator(job).ends_at = 5
+    archive(world, job)
+    world.store, world._saved = backup, {}
+    world.take_over()
+    world.core.jobs[job].record.term += 5
+    getattr(world.commands, verb)(world.now, world.key(), job)
+    world.run(1)
+    asyncio.run(StoppedJobs(world.core, Catalogue(world.blobs), lambda: world.now).store(with_ended=False))
+    world.run(20)
+    accept_loss(world)
+    assert world.status(job).state == "completed"
+
+
+@pytest.mark.parametrize(("completes", "state"), [(True, "running"), (False, "cancelled")])
+def test_a_job_that_comes_back_learns_how_the_one_that_it_awaited_has_ended(world, completes, state):
+    job = after(world, first := world.start())
+    for each in first, job:
+        world.blobs.put(world.core.jobs[each].code_key, [b"code"])
+    world.commands.suspend(world.now, world.key(), job)
+    world.run(1)
+    asyncio.run(StoppedJobs(world.core, Catalogue(world.blobs), lambda: world.now).store(with_ended=False))
+    as_stored = {key: world.blobs.objects[key] for key in objects(world, job)}
+    if completes:
+        world.coordinator(first).ends_at = 5
+    else:
+        world.commands.cancel(world.now, world.key(), first)
+    archive(world, first)
+    world.run(10)
+    take_away(world, objects(world, job))
+    world.blobs.objects |= as_stored
+    accept_loss(world)
+    if completes:
+        resume(world, job)
+    world.until(lambda: world.status(job).state == state, 120)
+
+
+@pytest.mark.parametrize("is_deleted_too", [False, True])
+def test_a_deleted_job_in_an_older_store_does_not_stand_for_one_that_is_missing(world, is_deleted_too):
+    archive(world, old := ended(world))
+    monday = dict(world.blobs.objects)
+    delete(world, old)
+    world.commands.cancel(world.now, world.key(), new := world.submit_uploaded("nightly"))
+    archive(world, new)
+    world.run(30)
+    if is_deleted_too:
+        delete(world, new)
+    tuesday, world.blobs.objects = world.blobs.objects, monday
+    lose_catalogue(world)
+    world.take_over()
+    world.run(1)
+    assert listed(world) == [old] and bool(world.core.archiver.warning) != is_deleted_too
+    if not is_deleted_too:
+        with pytest.raises(ConflictError, match="has made a job before"):
+            world.submit_uploaded("nightly")
+        world.blobs.objects = tuesday
+        lose_catalogue(world)
+        assert listed(world) == [new] and not world.core.archiver.record.sought

@@ -13,6 +13,7 @@ from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import serving
+from tests.control.world import World
 
 
 @pytest.mark.parametrize("restored", [["records"], ["blobs"], ["records", "blobs"]])
@@ -57,3 +58,18 @@ def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
     )
     assert (marks.copied_at(spec, "test") == made_at) == keeps_births
     assert marks.copied_at(DirectorySpec(str(tmp_path / "copy")), "test") > made_at
+
+
+async def test_a_job_that_has_completed_since_their_backup_does_not_run_again(tmp_path):
+    async with serving(tmp_path) as rig:
+        blobs, job = open_blobs(rig.leader.blobs), (await rig.running())["id"]
+        await rig.stop(rig.leader.name)
+        marks.note_term(blobs, "test", 100, [])
+        folder = next(key for key in blobs.keys("jobs/") if job in key).split("/")[1]
+        world = World()
+        world.coordinator(done := world.start()).ends_at = 3
+        world.until(lambda: done not in world.core.jobs, 60)
+        document = next(data for key, data in world.blobs.objects.items() if "/ended-" in key)
+        blobs.put(f"jobs/{folder}/ended-100-1", [document])
+        await rig.start(rig.leader, leading=True)
+        await rig.job(lambda status: not status["workers"] and "does not run again" in status["reason"])

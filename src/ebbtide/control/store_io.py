@@ -72,7 +72,7 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
             return requests.Unneeded(blobs.keys(f"jobs/{job}/"), 0, entered_before)
         case requests.ListUnneeded(job, int(keep_from), _, imageless, attempt):
             sizes, store = blobs.sizes(f"jobs/{job}/"), CheckpointStore(blobs, job)
-            keys = {*store.obsolete(keep_from), *Catalogue(blobs).out_of_date(sizes, attempt)}
+            keys = {*store.obsolete(keep_from), *Catalogue(blobs).out_of_date(sizes, (bool(imageless), attempt))}
             entered_before = math.inf
             if imageless:
                 keys.update(store.left_by_images(imageless))
@@ -95,7 +95,8 @@ def _perform(blobs: Blobs, request: StoreRequest, still_leads: Callable[[], bool
         case requests.RebuildArchive(record, hidden, owners, submitted):
             with undoing_writes(blobs) as writing:
                 record, suspended = Catalogue(writing).rebuild(record, hidden, owners, submitted)
-                return requests.Updated(record, [], suspended=suspended)
+                awaited = Catalogue(writing).states_awaited_by(record.root, suspended)
+                return requests.Updated(record, [], suspended=suspended, awaited=awaited)
         case requests.CollectPages(root):
             Catalogue(blobs).collect(root)
         case requests.FindExpired(view, limit):

@@ -20,7 +20,7 @@ from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spendin
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.job.spec import CheckpointRef
-from ebbtide.protocol.api import ENDED, list_position, sortable
+from ebbtide.protocol.api import ENDED, JobState, list_position, sortable
 from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
@@ -91,11 +91,16 @@ class Catalogue:
             write_document(self._blobs, key, job)
         self._blobs.delete([one for one in keys if _stop_order(original(one)) < _stop_order(key)])
 
-    def out_of_date(self, keys: Iterable[str], attempt: int) -> list[str]:
-        """The archived copies of a job that is in the records. One of a later attempt shows that those are older."""
+    def out_of_date(self, keys: Iterable[str], progress: tuple[bool, int]) -> list[str]:
+        """The archived copies of a job that is in the records. One that got further shows that those are older."""
         copies = list(filter(is_archived_job, keys))
-        later = {job.entry.key for job in self._readable({*map(original, copies)}) if _record_of(job).term > attempt}
+        later = {job.entry.key for job in self._readable({*map(original, copies)}) if _progress(job) > progress}
         return [key for key in copies if original(key) not in later]
+
+    def has_completed(self, full_id: str) -> bool:
+        """Whether the job's own objects say so."""
+        keys = {original(key) for key in self._blobs.keys(f"jobs/{full_id}/") if is_stored_job(key)}
+        return any(_progress(job)[0] for job in self._readable(keys))
 
     def with_old_log(self, job: StoredJob) -> StoredJob:
         """Takes in the job's `unread_log`, if the store has that by now."""
@@ -126,7 +131,9 @@ class Catalogue:
         root = self._tree.update(record.root, changes)
         totals = record.totals.changed((entry.totals for entry in add), (entry.totals for entry in old))
         first = next(self.first_ended_first(View(root, frozenset())), None)
-        return structs.replace(record, root=root, totals=totals, first_ended_at=first.ended_at if first else None)
+        last = next(self._entries(View(root, frozenset()), self._tree.scan(root, "ended/", backwards=True)), None)
+        ends = (first.ended_at, last.key) if first and last else (None, "")
+        return structs.replace(record, root=root, totals=totals, first_ended_at=ends[0], last_key=ends[1])
 
     def collect(self, root: Root) -> None:
         self._tree.collect(root)
@@ -177,7 +184,7 @@ class Catalogue:
             return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
 
         suspended: dict[str, StoredJob] = {}
-        attempts: dict[str, int] = {}  # by full id, that of the document that has been taken
+        taken: dict[str, tuple[bool, int]] = {}  # by full id, the `_progress` of the document that has been taken
         unlisted = set(with_data) if record.accepts_loss else with_data.intersection(record.unlisted)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
             entries: dict[str, Entry] = {}
@@ -187,22 +194,28 @@ class Catalogue:
                     unlisted.discard(entry.full_id)
                 elif entry.full_id not in with_data and (entry.summary.stored_bytes or _STOPPED.fullmatch(entry.key)):
                     continue  # a deposed leader wrote it, after the job had been deleted
-                elif (attempt := _record_of(job).term) < attempts.get(entry.full_id, 0):
+                elif (progress := _progress(job)) < taken.get(entry.full_id, (False, 0)):
                     continue  # leaders are numbered afresh after a loss, so a key's numbers alone may mislead
                 elif is_out_of_date(job):
                     continue
                 elif entry.summary.state in ENDED:
-                    entries[entry.id], attempts[entry.full_id] = entry, attempt
+                    entries[entry.id], taken[entry.full_id] = entry, progress
                     suspended.pop(entry.id, None)
                 elif record.accepts_loss:
-                    suspended[entry.id], attempts[entry.full_id] = structs.replace(job, entry=entry), attempt
+                    suspended[entry.id], taken[entry.full_id] = structs.replace(job, entry=entry), progress
                     entries.pop(entry.id, None)
             record = self.update(record, list(entries.values()), ())
         known = {*hidden, *suspended}
         unlisted = {one for one in unlisted if not (plain_id(one) in known or self._entry(record.root, plain_id(one)))}
         missing = max(0, record.missing - (record.totals.jobs - listed))
         record = structs.replace(record, missing=missing, accepts_loss=False, unlisted=tuple(sorted(unlisted)[:_NAMED]))
-        return record, [job for id, job in suspended.items() if not self._entry(record.root, id)]
+        sought = tuple(key for key in record.sought if key not in ids and plain_id(_folder_of(key)) not in hidden)
+        returning = [job for id, job in suspended.items() if not self._entry(record.root, id)]
+        return structs.replace(record, sought=sought), returning
+
+    def states_awaited_by(self, root: Root, jobs: Iterable[StoredJob]) -> dict[str, JobState]:
+        entries = (self._entry(root, id) for job in jobs for id in _record_of(job).awaits)
+        return {entry.id: entry.summary.state for entry in entries if entry}
 
     def _shown_to_be_inherited(
         self, keys: Iterable[str], owners: Collection[str], submitted: Collection[str], missing: int
@@ -246,6 +259,11 @@ def is_archived_job(key: str) -> bool:
 
 def _record_of(job: StoredJob) -> records.JobRecord:
     return records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
+
+
+def _progress(job: StoredJob) -> tuple[bool, int]:
+    """Nothing follows a completion, though a leader with older records may have begun later attempts."""
+    return job.entry.summary.state == "completed", _record_of(job).term
 
 
 def _rows_of(entry: Entry) -> dict[str, bytes]:

@@ -135,6 +135,12 @@ class ArchiveRecord(Record):
     missing: int = 0  # jobs that a lost catalogue listed, and whose objects have not been found since
     accepts_loss: bool = False  # the operator has accepted a loss, and the rebuild for that is not recorded yet
     unlisted: tuple[str, ...] = ()  # the full ids of the jobs of which that rebuild found data, and no usable records
+    last_key: str = ""  # of the `StoredJob` that ended last. A store from before its end lacks it
+    sought: tuple[str, ...] = ()  # those of lost catalogues, since an older store's deleted jobs can make up `missing`
+
+    @property
+    def least_missing(self) -> int:
+        return max(self.missing, len(self.sought))
 
 
 class TombstoneRecord(Record):

@@ -123,10 +123,10 @@ class Archiver:
 
     @property
     def warning(self) -> str | None:
-        if not self.record.missing:
+        if not self.record.least_missing:
             return self._unlisted_warning
         return (
-            f"ended jobs that are missing from the checkpoint store: {self.record.missing}. "
+            f"ended jobs that are missing from the checkpoint store: {self.record.least_missing}. "
             "They are listed again once their objects are back, or see `ebbtide serve --help` for --accept-loss"
         )
 
@@ -260,8 +260,9 @@ class Archiver:
             missing = 0 if self.record.accepts_loss else self.totals.jobs + self.record.missing
             root = structs.replace(self.record.root, page=None)
             empty = structs.replace(self.record, root=root, totals=Totals(), first_ended_at=None, missing=missing)
-            self._rebuild(now, empty, erasing)
-        elif (self.record.missing or self.record.unlisted) and now >= self._search_at:
+            sought = () if self.record.accepts_loss else (*self.record.sought, *filter(None, [self.record.last_key]))
+            self._rebuild(now, structs.replace(empty, last_key="", sought=tuple(dict.fromkeys(sought))), erasing)
+        elif (self.record.least_missing or self.record.unlisted) and now >= self._search_at:
             self._rebuild(now, self.record, erasing)
         elif waiting >= JOBS_AN_UPDATE or (waiting and now >= self._updated_at + _UPDATE_EVERY_S):
             self._leaving = {id: self._ready.pop(id) for id in list(islice(self._ready, JOBS_AN_UPDATE))}

@@ -269,9 +269,11 @@ class Controller:
                     if self.archiver.record.accepts_loss:  # jobs come back, and their keys do not
                         self.keys.set_complete(False)
                     self.archiver.done(now, request, outcome)
-                    for suspended in outcome.suspended if isinstance(outcome, store_requests.Updated) else ():
-                        if suspended.entry.id not in self.jobs:
-                            recovery.found_without_records(job := self.archiver.bring_back(suspended), now)
+                    if isinstance(outcome, store_requests.Updated):
+                        for job in [
+                            self.archiver.bring_back(one) for one in outcome.suspended if one.entry.id not in self.jobs
+                        ]:
+                            recovery.found_without_records(job, now, outcome.awaited)
                             self.follow_up(now, job)
                 case store_requests.FindExpired():
                     self.retention.found(now, request, outcome)
@@ -291,6 +293,13 @@ class Controller:
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)
 
+    def found_completed(self, now: float, job: Job) -> None:
+        """The records are older than the store, in which this job has completed. It must not run again."""
+        job.restarts.has_completed = True
+        if job.has_tasks:
+            job.attempt.mark_broken(Broken("the checkpoint store shows that it has completed"))
+            self.follow_up(now, job)
+
     @property
     def warning(self) -> str | None:
         jobs = [job.id for job in self.active.values() if job.restarts.awaits_checkpoint and not job.is_stopped]
@@ -301,7 +310,7 @@ class Controller:
             return None
         older = (job for job in self.jobs.values() if job.submitted.submitted_at < arrived_at)
         refs = tuple(ref for job in older if not job.work.is_final for ref in job.record.checkpoints[-1:])
-        return store_requests.OlderJobs(arrived_at, refs, self.archiver.view(), not self.archiver.record.missing)
+        return store_requests.OlderJobs(arrived_at, refs, self.archiver.view(), not self.archiver.record.least_missing)
 
     def stored_bytes(self) -> int:
         return self.archiver.totals.stored_bytes + self.storage.total_bytes()

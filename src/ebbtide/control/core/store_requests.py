@@ -10,6 +10,7 @@ from msgspec import Struct
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, StoredJob, View
 from ebbtide.control.core.outbox import StoreRequest
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.api import JobState
 from ebbtide.store.tree import Root
 
 
@@ -128,6 +129,7 @@ class Updated(Struct, frozen=True):
     added: list[Entry]
     unread_logs: frozenset[str] = frozenset()  # the `old_log_key`s that were not taken in, and must be kept
     suspended: list[StoredJob] = []  # that a rebuild has found. They belong in the records, and not in the catalogue
+    awaited: dict[str, JobState] = {}  # how the archived jobs have ended that those were to start after
 
 
 class CollectPages(StoreRequest, frozen=True):

@@ -114,6 +114,8 @@ def obstacle(job: Job) -> str | None:
     record, tasks, sizing = job.record, job.tasks, job.sizing
     if stopped := _stop_reason(job) or job.room.wait:
         return stopped
+    if job.restarts.has_completed:
+        return "it does not run again: it has completed, by a checkpoint store that is newer than the records"
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"

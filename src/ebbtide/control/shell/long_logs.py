@@ -1,13 +1,13 @@
 """Keeps a job's log beside its data while the record store has room only for the log's end."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.records import NumberedLine
+from ebbtide.control.shell.slicing import Apply
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.redundancy import DamagedError, original, read_document, write_document
 from ebbtide.store.sqlite import RESERVE_BYTES
@@ -15,11 +15,11 @@ from ebbtide.store.sqlite import RESERVE_BYTES
 
 @dataclass
 class LongLogs:
-    """`apply` is `LeaderTerm.apply`."""
+    """Stores the logs that await it, for one leader term."""
 
     core: Controller
     blobs: Blobs
-    apply: Callable[[Callable[[float], None]], Awaitable[None]]
+    apply: Apply
     is_failing: bool = False  # the checkpoint store has not taken the last one either
 
     async def run(self) -> None:

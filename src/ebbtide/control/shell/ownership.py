@@ -10,6 +10,7 @@ import math
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from itertools import islice
 
 from msgspec import structs
@@ -20,6 +21,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.health import Health
+from ebbtide.control.shell.slicing import Apply
 from ebbtide.store import marks
 from ebbtide.store.blobs import Blobs, BlobsError, DirectorySpec, MissingBlobError, UnmarkedError
 from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError, UnusableRecordsError
@@ -76,7 +78,7 @@ class Ownership:
         self._owner = owner
         return records
 
-    async def watch(self, leadership: Leadership, core: Controller) -> None:
+    async def watch(self, leadership: Leadership, core: Controller, apply: Apply) -> None:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
         knows_its_jobs, is_outdated = not self.accept_loss, None
@@ -103,7 +105,13 @@ class Ownership:
                         self._owner = structs.replace(self._owner, first_folder=folder)
                     has_twin = folder != self._owner.first_folder
                 if is_outdated is None:
-                    is_outdated = not await self._count_term(leadership, regardless=not knows_its_jobs)
+                    is_current = await self._count_term(leadership, regardless=not knows_its_jobs)
+                    for job in [] if is_current else list(core.jobs.values()):
+                        if not job.work.is_final and await asyncio.to_thread(
+                            Catalogue(self._blobs).has_completed, job.full_id
+                        ):
+                            await apply(partial(core.found_completed, job=job))
+                    is_outdated = not is_current
                     self._health.warn("age", _OUTDATED if is_outdated else None)
                 if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
                     arrived_at = 0.0 if marked_at == self._owner.accepted_mark_at else marked_at

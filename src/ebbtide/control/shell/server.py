@@ -175,9 +175,8 @@ class _Candidate:
             if self._ownership.accept_loss:
                 self.leader.core.archiver.accept_loss()
             scrubbing = Scrubber(self.leader.core, resources.blobs, self._health).run()
-            await self.leader.run(
-                self._ownership.watch(leadership, self.leader.core), self._resign_if_cut_off(), scrubbing
-            )
+            watching = self._ownership.watch(leadership, self.leader.core, self.leader.apply)
+            await self.leader.run(watching, self._resign_if_cut_off(), scrubbing)
             if not self._resignation.is_resigning:
                 log.warning("deposed")
                 return

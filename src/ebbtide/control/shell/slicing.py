@@ -5,7 +5,7 @@ import logging
 import math
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from ebbtide.base.work import Work
@@ -16,6 +16,7 @@ _LONGEST_SLICE_S = 0.05
 _TURNS_A_CALL = 6  # turns of the event loop from accepting an HTTP connection to answering it
 
 T = TypeVar("T")
+Apply = Callable[[Callable[[float], None]], Awaitable[None]]  # `LeaderTerm.apply`
 log = logging.getLogger(__name__)
 _timer = time.perf_counter
 

@@ -1,17 +1,18 @@
 """A job's failures. An attempt is marked as broken, its machines answer a roll call, and then it is rolled back."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec import structs
 
 from ebbtide.control.core import backoff, store_reach
 from ebbtide.control.core.job import TEXT_CHARS, Job
-from ebbtide.control.core.job_events import reports, stops
+from ebbtide.control.core.job_events import allocation, reports, stops
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.api import JobState
 from ebbtide.protocol.control import Blame, Broken, CopyRef, Loss, TaskStatus
 
 _ERROR_CHARS = 16_000  # so that the job's record fits one write
@@ -160,11 +161,14 @@ def end_wait(job: Job) -> None:
     job.context.request_pass()
 
 
-def found_without_records(job: Job, now: float) -> None:
+def found_without_records(job: Job, now: float, ended: Mapping[str, JobState]) -> None:
     """The job is as it was when it was suspended. It may have been resumed since, and no attempt's number may recur."""
     job.record.term, job.record.stood_at = job.record.term + _UNRECORDED_ATTEMPTS, None
     job.log.event(now, "adopt", "its records were lost, and have been taken from the checkpoint store")
     job.save()
+    for other in job.record.awaits:
+        if other in ended and not job.ended:
+            allocation.awaited_ended(job, now, other, ended[other])
 
 
 def found_again(job: Job, now: float, ref: CheckpointRef) -> None:

@@ -54,7 +54,7 @@ class Submissions:
             raise key_reused(key, other.action)
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
-        if core.archiver.record.missing and (core.keys.has_made_job(key) or core.keys.may_be_forgotten(key)):
+        if core.archiver.record.least_missing and (core.keys.has_made_job(key) or core.keys.may_be_forgotten(key)):
             made = f"{'has' if core.keys.has_made_job(key) else 'may have'} made a job before"
             raise ConflictError(f"the key {key!r} {made}, which may be among the {core.archiver.warning}")
         check_spec(spec)

@@ -1,0 +1,17 @@
+# Older records ran a completed job again, or hid its result
+
+Status: fixed
+
+**Found by** an independent tester (a model), who restored only the records. A job that had not yet saved at the backup, and had completed since, ran again at `resume --all` and doubled its outside file.
+After `--accept-loss` it came back suspended, and one with `--after` waited for ever for a job that had completed.
+
+**Cause.** Older records only kept jobs from giving up checkpoints, and this job had none to give up. Of a job's stored documents, the rebuild and the sweep took the highest attempt for the newest.
+And nothing told a job that came back how those that it awaited had ended.
+
+**Fix.** A leader that finds its records to be older looks for a completed document of each of its jobs, and does not run a job that has one. A completion counts for more than any attempt.
+The rebuild looks up the awaited jobs in the catalogue.
+
+**Cost.** With older records, a new leader lists each job's objects once. There is no more work otherwise.
+
+**Tests.** `test_a_job_that_has_completed_since_their_backup_does_not_run_again`, `test_a_completed_job_comes_back_whatever_older_records_have_done_with_it` and
+`test_a_job_that_comes_back_learns_how_the_one_that_it_awaited_has_ended`, in `tests/control`.
