@@ -11,7 +11,10 @@ And nothing told a job that came back how those that it awaited had ended.
 **Fix.** A leader that finds its records to be older looks for a completed document of each of its jobs, and does not run a job that has one. A completion counts for more than any attempt.
 The rebuild looks up the awaited jobs in the catalogue.
 
-**Cost.** With older records, a new leader lists each job's objects once. There is no more work otherwise.
+**Also.** The tester then restored a snapshot of a running cluster's records, with no change of leader since. They passed for current, since only leaders were counted in both stores.
+The count now also rises within 5 s of any new job, save or end. A snapshot that lacks only a stopped cluster's last 5 s still passes for current.
 
-**Tests.** `test_a_job_that_has_completed_since_their_backup_does_not_run_again`, `test_a_completed_job_comes_back_whatever_older_records_have_done_with_it` and
+**Cost.** With older records, a new leader lists each job's objects once. While jobs make progress, the count takes one commit and three small calls on the checkpoint store every 5 s. Neither was timed.
+
+**Tests.** `test_records_from_earlier_in_the_same_leader_term_are_warned_of`, `test_a_job_that_has_completed_since_their_backup_does_not_run_again`, `test_a_completed_job_comes_back_whatever_older_records_have_done_with_it` and
 `test_a_job_that_comes_back_learns_how_the_one_that_it_awaited_has_ended`, in `tests/control`.

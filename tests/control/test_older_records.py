@@ -3,8 +3,10 @@
 import asyncio
 import math
 import shutil
+import sqlite3
 import subprocess
 import time
+from contextlib import closing
 
 import pytest
 
@@ -12,7 +14,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
-from tests.control.served import serving
+from tests.control.served import SUBMISSION, serving
 from tests.control.world import World
 
 
@@ -73,3 +75,25 @@ async def test_a_job_that_has_completed_since_their_backup_does_not_run_again(tm
         blobs.put(f"jobs/{folder}/ended-100-1", [document])
         await rig.start(rig.leader, leading=True)
         await rig.job(lambda status: not status["workers"] and "does not run again" in status["reason"])
+
+
+async def test_records_from_earlier_in_the_same_leader_term_are_warned_of(tmp_path, monkeypatch):
+    async def counted(more_than):
+        while (count := max(marks.terms_in(open_blobs(rig.leader.blobs), "test").values(), default=0)) <= more_than:
+            await asyncio.sleep(0.02)
+        return count
+
+    monkeypatch.setattr("ebbtide.control.shell.ownership._CHECK_EVERY_S", 0.05)
+    async with serving(tmp_path) as rig, asyncio.timeout(30):
+        at_snapshot, live = await counted(0), max((tmp_path / "records").glob("*.sqlite"))
+        (snapshot := tmp_path / "snapshot").mkdir()
+        with closing(sqlite3.connect(live)) as source, closing(sqlite3.connect(snapshot / live.name)) as copy:
+            source.backup(copy)
+        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+        await counted(at_snapshot)
+        await rig.stop(rig.leader.name)
+        shutil.rmtree(tmp_path / "records")
+        snapshot.rename(tmp_path / "records")
+        await rig.start(rig.leader, leading=True)
+        while not any("are older" in one for one in (await rig.ok("GET", "/health"))["warnings"]):
+            await asyncio.sleep(0.02)

@@ -13,4 +13,4 @@ class OwnerRecord(Record):
     marked: bool = False  # the checkpoint store has been given the deployment's mark
     accepted_mark_at: float = 0.0  # when the mark was written with which the operator took that store as it was
     first_folder: str = ""  # tells the folder that a new deployment has marked from any copy of it
-    terms: int = 0  # counts leaders. The checkpoint store gets each count later, so a higher one shows a restore
+    terms: int = 0  # counts leaders and jobs' progress. The checkpoint store gets it later, so more shows a restore

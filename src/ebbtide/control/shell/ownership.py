@@ -81,7 +81,7 @@ class Ownership:
     async def watch(self, leadership: Leadership, core: Controller, apply: Apply) -> None:
         """Marks the checkpoint store once, and warns while the mark or any ended job is missing, until cancelled."""
         name, spec = self._settings.deployment, self._settings.blobs
-        knows_its_jobs, is_outdated = not self.accept_loss, None
+        knows_its_jobs, is_outdated, counted = not self.accept_loss, None, _progress(core)
         core.store_arrived(math.inf, has_twin := isinstance(spec, DirectorySpec))
         while True:
             pause_s = _CHECK_EVERY_S if self._owner.marked else _RETRY_S
@@ -113,6 +113,9 @@ class Ownership:
                             await apply(partial(core.found_completed, job=job))
                     is_outdated = not is_current
                     self._health.warn("age", _OUTDATED if is_outdated else None)
+                elif not is_outdated and (progress := _progress(core)) != counted:  # a term can last for months
+                    await self._count_term(leadership, regardless=True)
+                    counted = progress
                 if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
                     arrived_at = 0.0 if marked_at == self._owner.accepted_mark_at else marked_at
                     core.store_arrived(arrived_at, has_twin, copied_at)
@@ -214,6 +217,11 @@ def _is_readable(key: str, data: bytes) -> bool:
     except ValueError:
         return False
     return True
+
+
+def _progress(core: Controller) -> object:
+    """It changes with whatever older records would miss: a new job, a save or an end."""
+    return core.archiver.record.root, [(job.id, job.ended, job.record.saved) for job in core.jobs.values()]
 
 
 def _named_objects(core: Controller) -> list[str]:
