@@ -2,16 +2,21 @@
 
 import os
 import shutil
+from contextlib import nullcontext
+from unittest import mock
 
 import pytest
 from msgspec import msgpack
 
 from ebbtide.control import store_io
 from ebbtide.control.core.job_events import offers, reports
+from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.store_requests import FindOffer, UpdateArchive
+from ebbtide.control.shell.routes import submission
 from ebbtide.job.output import Emitted
 from ebbtide.job.printed import Printout
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.protocol.api import Submission
 from ebbtide.protocol.control import CopyRef
 from ebbtide.store import directory, mapped_files, printed
 from ebbtide.store.backends import open_blobs
@@ -213,3 +218,21 @@ def test_a_leader_reads_the_older_jobs_once_for_each_copy_of_the_store(world, tm
         for _ in range(2):
             erase(world, cancelled_with(world, [library(tmp_path / "libown.so", b"own")])[0])
         assert read == [ref] * (arrived_at > 1.0)
+
+
+@pytest.mark.parametrize("is_copied", [True, False])
+async def test_a_job_starts_from_anothers_older_checkpoint_only_if_the_newest_cannot_be_on_its_way(
+    world, is_copied, monkeypatch
+):
+    source = world.core.jobs[world.submit()]
+    store, state = CheckpointStore(world.blobs, source.full_id), [Piece("state", 0, memoryview(b"state"))]
+    source.record.checkpoints = [store.commit(Draft(at, 1, state, [], None, b"", False))[0] for at in (1, 2)]
+    world.blobs.delete([key for key in world.blobs.objects if "/000000000002-" in key])
+    source.record.saved_at = world.now
+    world.core.store_arrived(world.now + (1 if is_copied else -1))
+    monkeypatch.setattr(submission, "hold_checkpoint", mock.AsyncMock())
+    call = mock.Mock(stored=mock.AsyncMock(side_effect=lambda work, *_: work()))
+    call.leader.resources.blobs, asked = world.blobs, Submission(source.spec, b"", keep_iterating=True)
+    with pytest.raises(ConflictError, match="may still be on its way") if is_copied else nullcontext():
+        origin, damage = await submission._copy_origin(call, asked, source, "new", "1")
+        assert origin.iteration == 1 and "missing" in damage

@@ -237,6 +237,11 @@ async def _copy_origin(
                     raise ConflictError(
                         f"job {source.id} saves faster than it can be copied; suspend it first"
                     ) from None
+                if error.is_missing and source.may_be_half_copied and ref != candidates[-1]:
+                    raise ConflictError(
+                        f"the newest checkpoint of job {source.id} may still be on its way into the checkpoint store: "
+                        f"{error}. If it is lost, see `ebbtide serve --help` for --accept-loss"
+                    ) from None
                 damage = str(error)
         has_older = len(source.work.restorable) > len(candidates)
         advice = "; without --result-only the new job would start from an older checkpoint" if has_older else ""
