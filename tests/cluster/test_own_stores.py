@@ -19,6 +19,7 @@ import ebbtide
 from ebbtide.base import mounts
 from ebbtide.client import ClientError
 from ebbtide.cluster import ClusterConfig, ClusterError, configure, up
+from ebbtide.cluster.services import stop_all
 from ebbtide.control.shell.ownership import Ownership
 from ebbtide.store.blobs import BlobsError
 from ebbtide.store.records import EtcdSpec, RecordsError
@@ -219,9 +220,11 @@ def test_an_etcd_that_has_lost_everything_is_not_taken_for_a_new_one(start_clust
     cluster.down()
     for member in cluster.services("etcd"):
         shutil.rmtree(member.folder / "data")
+    with pytest.raises(ClusterError, match="etcd-0 has stopped: the disks of etcd-0 and etcd-1 and etcd-2 are empty"):
+        cluster.start()
+    stop_all(cluster.services("controller") + cluster.services("etcd"))
+    for member in cluster.services("etcd"):
         (member.folder / "has-served").unlink()
-    for member in cluster.services("garage"):
-        member.start()
     eventually(lambda: not any(map(cluster.warning, cluster.services("garage"))))
     for service in cluster.local_services():
         service.start()

@@ -199,6 +199,11 @@ class Cluster(Handle):
             def is_ready() -> bool:
                 nonlocal status
                 status = self._standing(service)
+                # One alone may only be waiting for others that have been told to accept the loss.
+                if status.needs_operator and all(
+                    self._standing(one).needs_operator for one in self.services(service.kind)
+                ):
+                    raise ClusterError(f"{service.name} has {status.detail}")
                 return status.ready or (status.answers and time.monotonic() >= answering_from)
 
             self._await(is_ready, watched, service, lambda: status.progress)

@@ -102,3 +102,7 @@ class MemberStatus(Struct, frozen=True):
     warning: str | None = None  # what the operator must fix, such as a full disk
     progress: int = 0  # rises for as long as it is catching up
     answers: bool = False  # it is not ready, but already gives right answers
+
+    @property
+    def needs_operator(self) -> bool:
+        return self.detail.partition(":")[0] == "stopped"
