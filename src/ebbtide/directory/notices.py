@@ -21,6 +21,7 @@ from functools import partial
 
 from msgspec import structs
 
+from ebbtide.base.trouble import Trouble
 from ebbtide.directory.errors import DirectoryError, Fenced
 from ebbtide.directory.evidence import state_of
 from ebbtide.directory.putting_back import access_of, contents_of, folder_for_spare, make_file
@@ -35,7 +36,7 @@ LEASE_S = 1.0
 _RETRY_EVERY_S = 0.5
 _MOST_LOOKS = 3  # or a store that takes longer than a lease to answer would hold the rank for ever
 
-_awaited: list[Callable[[], object]] = []
+_awaited: dict[object, Trouble | None] = {}  # why the last try of each call has failed
 
 
 class Notices:
@@ -143,16 +144,22 @@ def is_store_awaited() -> bool:
     return bool(_awaited)
 
 
+def why_store_is_awaited() -> Trouble | None:
+    return next(filter(None, list(_awaited.values())), None)
+
+
 def _insist(call: Callable[[], object]) -> None:
-    _awaited.append(call)
+    _awaited[token := object()] = None
     try:
         while True:
-            with suppress(BlobsError):
+            try:
                 call()
                 return
+            except BlobsError as error:
+                _awaited[token] = error.trouble
             time.sleep(_RETRY_EVERY_S)
     finally:
-        _awaited.remove(call)
+        del _awaited[token]
 
 
 def _now() -> float:

@@ -429,7 +429,7 @@ class Rescued(_Message, frozen=True):
 class SaveDelayed(_Message, frozen=True):
     """The checkpoint store refuses or does not answer. The worker keeps trying."""
 
-    cause: Trouble
+    cause: Trouble | None  # None once a rank that waited for the store goes on
 
 
 class Lost(_Message, frozen=True):

@@ -196,7 +196,7 @@ class Checkpointer:
         spared, self._has_spared = self._has_spared, bool(held)
         return Sweep(keep_from, oldest if replaced or spared else None, directive.keeps_output, held)
 
-    def delayed(self, cause: Trouble) -> None:
+    def delayed(self, cause: Trouble | None) -> None:
         self.trouble = cause
 
     def make_room(self, directive: Directive) -> list[DiscardRolledBack | Sweep]:

@@ -280,7 +280,7 @@ class Worker:
     def on_kept_stored(self, coordinator: int, answer: peer.Rescued) -> None:
         self._out.append(Send([coordinator], answer))
 
-    def on_store_delayed(self, cause: Trouble) -> None:
+    def on_store_delayed(self, cause: Trouble | None) -> None:
         self._tell_coordinator(peer.SaveDelayed(cause))
 
     def on_store_awaited(self) -> None:

@@ -8,7 +8,7 @@ from ebbtide.base.history import History
 from ebbtide.base.trouble import Trouble
 from ebbtide.copies.client import RemoteKeepers
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
-from ebbtide.directory.notices import is_store_awaited
+from ebbtide.directory.notices import is_store_awaited, why_store_is_awaited
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position, tracker
 from ebbtide.launcher import interface as ranks
@@ -59,6 +59,7 @@ class WorkerShell(Shell):
         self._coordinators: dict[int, str] = {}  # their addresses
         self._fetching: threading.Thread | None = None
         self._shown: Position | None = None
+        self._store_trouble: Trouble | None = None  # for which a rank is held in a call
         self._has_kept_last_output = False  # the attempt has failed, and its log ends with what was stored then
         self._loop.add_signal_handler(crashes.STACK_THEN_DIE, self._die_with_stack)
         self._watch()
@@ -110,6 +111,10 @@ class WorkerShell(Shell):
         positions = [] if are_held else self._ranks.positions()
         self._shown = positions[int(self._loop.time() / (2 * HEARTBEAT_S)) % len(positions)] if positions else None
         tracker.show(self._shown)
+        had_trouble, self._store_trouble = self._store_trouble, why_store_is_awaited()
+        if had_trouble or self._store_trouble:  # no save can begin, and so none would report it
+            self._core.on_store_delayed(self._store_trouble)
+            self._act()
         is_fetching = self._fetching is not None and self._fetching.is_alive()
         if is_fetching or self._spool.is_full or is_store_awaited() or any(position.waits for position in positions):
             self._core.on_store_awaited()
