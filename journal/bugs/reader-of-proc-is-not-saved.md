@@ -17,3 +17,5 @@ Namespaces refused 3, against 10. Those were amid `/sys`, which that first versi
 **Still open.** A file that is kept open and is about a process, or whose position is not 0. The kernel does not show the text that it holds for a half-read file, and reading the rest would take it from the rank.
 
 **Test.** `test_a_rank_is_saved_though_it_starts_one_reader_of_proc_after_another` and the test before it. What is open is in `tests/known_issues/test_ranks.py`.
+
+**Not reproduced.** One run of the tester's case stood still for 29 s, on a host with a load of 130. In twelve more, four at a time on three cores of an equally busy host, each stood still once, for 2.0 to 2.2 s.
