@@ -66,6 +66,7 @@ def _own_temporary_folder(tmp_path_factory: pytest.TempPathFactory) -> Iterator[
     ):
         os.chmod(folder, 0o1777)
         patch.setenv("TMPDIR", folder)
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         patch.setattr(tempfile, "tempdir", folder)
         yield
 

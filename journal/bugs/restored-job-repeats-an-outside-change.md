@@ -11,9 +11,16 @@ The job stops by name before it appends to a file that was last changed in the s
 The user puts the file back or touches it, and resumes. A job that starts `--from` it has the same spans.
 We first took the mark's `ctime`. A tester (a model) showed that `chown -R` or a backup by hard links then stopped right jobs, so a folder's mark is now dated by its birth, where the file system keeps that.
 
-**Cost.** The links' version rose to 9. A move of the store looks like a restore, so a job then also stops over a file that others changed between its last save and the move. The reads of such a job are traced from then on.
+A restore by a rename, `rsync`, a volume's snapshot or Garage's disks keeps the mark's time. So the leader also keeps the count of leaders and of jobs' progress in a file of its user's home, which no backup of the cluster has (`store/witness.py`).
+A count there that is above both stores' shows a restore, whatever its means, and the span then reaches to that leader's start. A file that is empty now counts too, if the job reads it and then changes it.
 
-**Still open.** A restore that keeps the mark's time, as by a file system's snapshot, Garage's disks, `rsync` over the old folder or a rename of the backup, gives no span, or too short a one. Nor is a file noticed that has been removed or emptied, or that was changed again after the restore.
-A mark on each outside file, in an extended attribute, would need no clock. It was not built, since it would stay on users' files and NFSv3 has none.
+**Cost.** The links' version rose to 9, and the record `owner` has a new field. A move of the store looks like a restore, so a job then also stops over a file that others changed between its last save and the move. The reads of such a job are traced from then on.
+The leader writes one small file under `~/.local/state/ebbtide` as it starts, and at most every 5 s while jobs progress. `down --erase` removes it on its own host.
 
-**Test.** `tests/directory/test_unnoted.py`, and the last test of `tests/control/test_copied_store.py`; for the rest, `tests/known_issues/test_files.py`.
+**Still open.** A restore that keeps the mark's time is missed if the next leader's home has no later count: it is on a host that has not led since the backup, it cannot be written, or it has gone back too, as with a whole machine's snapshot.
+Nor is a file noticed that has been removed, or that was changed again after the restore.
+
+Two other rules were weighed, and not built. An extended attribute on each outside file would stay on users' files and follow their copies; NFSv3 has none, and it goes with a removed file. It also shows only at the job's first change, when its untraced reads are past.
+To doubt every span in which no controller ran needs no evidence, but would stop right jobs after a plain `down` and `up`.
+
+**Test.** `tests/directory/test_unnoted.py`, `test_a_restore_that_only_renames_the_backup_is_noticed_for_good` in `tests/control/test_older_records.py`, and `tests/control/test_copied_store.py`; for the rest, `tests/known_issues/test_files.py`.

@@ -50,6 +50,37 @@ async def test_only_those_are_warned_of_and_keep_jobs_from_giving_up_checkpoints
         assert any("are older" in one for one in warnings) == (restored == ["records"]) == (min(arrivals) == math.inf)
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_a_restore_that_only_renames_the_backup_is_noticed_for_good(is_restored, tmp_path, monkeypatch):
+    async def lead():
+        told.clear()
+        await rig.start(rig.leader, leading=True)
+        async with asyncio.timeout(30):
+            while not told:
+                await asyncio.sleep(0.02)
+        await rig.stop(rig.leader.name)
+        return told[0]
+
+    def store_arrived(core, *arguments, real=Controller.store_arrived):
+        real(core, *arguments)
+        told.extend({core._context.store.copied_at} - {math.inf})
+
+    told, folders = [], [tmp_path / "records", tmp_path / "blobs"]
+    monkeypatch.setattr(Controller, "store_arrived", store_arrived)
+    async with serving(tmp_path) as rig:
+        await rig.stop(rig.leader.name)
+        await lead()
+        for folder in folders:
+            shutil.copytree(folder, folder.with_suffix(".backup"))
+        await lead()
+        stopped_at = time.time()
+        for folder in folders if is_restored else ():
+            shutil.rmtree(folder)
+            folder.with_suffix(".backup").rename(folder)
+        assert ((until := await lead()) > stopped_at) == is_restored
+        assert await lead() == until
+
+
 def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
     marks.mark_regardless(spec := DirectorySpec(str(tmp_path / "store")), "test")
     mark, made_at = tmp_path / "store/owners/test", marks.copied_at(spec, "test")

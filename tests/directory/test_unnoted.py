@@ -20,8 +20,8 @@ USES = {
 }
 
 
-def changed_at(path, at):
-    path.write_bytes(b"0")
+def changed_at(path, at, contents=b"0"):
+    path.write_bytes(contents)
     os.utime(path, (at, at))
     return path
 
@@ -42,6 +42,13 @@ def test_it_stops_if_one_worker_has_read_the_file_and_another_replaces_it(tmp_pa
     job, total = Job(tmp_path, unnoted=((100, 200),)), changed_at(tmp_path / "total", 150)
     with pytest.raises(CannotKeepFiles, match="total"):
         job.ranks[1].write(total, job.ranks[0].read(total) + b"1")
+
+
+def test_it_stops_if_it_has_read_a_file_that_it_may_have_emptied_but_may_fill_another(tmp_path):
+    rank = Job(tmp_path, unnoted=((100, 200),)).ranks[0]
+    rank.append(changed_at(tmp_path / "log", 150, b""), b"first")
+    with pytest.raises(CannotKeepFiles, match="queue"):
+        USES["rewrite"](rank, changed_at(tmp_path / "queue", 150, b""))
 
 
 def test_it_may_read_such_a_file_or_write_it_anew_and_may_use_all_others(tmp_path):

@@ -3,6 +3,7 @@
     jobs/<id>/elsewhere/         each file's state before a worker changed it; see `store/notices.py`
     jobs/<id>/removed/           see `store/removed_files.py`
     jobs/<id>/begun/<attempt>    says that all earlier attempts are over; from a worker, or the controller
+    jobs/<id>/begun/stopped/<attempt>    the same, for a job that has stopped before that attempt
 
 The undo journal may be lost, or no longer reach back to where an attempt begins. So a missing record never shows that a
 file is unchanged, and each attempt compares the files with these notices.

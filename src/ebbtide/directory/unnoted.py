@@ -6,10 +6,12 @@ in that span, or write it anew, but it may not build on what the file holds.
 """
 
 import os
+import stat
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 
 from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.evidence import state_of
 from ebbtide.directory.first_makers import FirstMakers, Maker
 from ebbtide.snapshot.file_events import FileEvent, Read, Remove, Rename, Write
 
@@ -34,8 +36,8 @@ class Unnoted:
             case Read(path, opened=True) if path not in self._told and self._is_in_doubt(path):
                 self._readers.of(_READ + os.fsencode(path), Maker(0, 0))
                 self._told.add(path)
-            case Write(path, _, start, end, unlinked=False) if start < end:
-                self._before_change(path, is_anew=event.cuts and not start)
+            case Write(path, _, start, end, unlinked=False) if start < end and path not in self._cleared:
+                self._before_change(path, is_anew=(event.cuts and not start) or not state_of(os.fsencode(path)).size)
             case Rename(old, new):
                 self._before_change(old, is_anew=True)
                 self._before_change(new, is_anew=True)
@@ -52,6 +54,6 @@ class Unnoted:
 
     def _is_in_doubt(self, path: str) -> bool:
         with suppress(OSError):
-            if path not in self._cleared and (found := os.stat(path)).st_size:
+            if path not in self._cleared and ((found := os.stat(path)).st_size or stat.S_ISREG(found.st_mode)):
                 return any(since < found.st_mtime < until for since, until in self.spans)
         return False

@@ -11,6 +11,8 @@ from ebbtide.store.redundancy import original, read_document, write_document
 from ebbtide.store.removed_files import Point, point_in
 from ebbtide.store.trees import Entry
 
+STOP_FENCE = "/begun/stopped/"
+
 
 def give_notice(blobs: Blobs, job: str, point: Point, state: Entry) -> None:
     name = f"{time.time_ns():020d}-{secrets.token_hex(4)}"
@@ -23,6 +25,11 @@ def has_notices(blobs: Blobs, job: str, attempt: int | None = None) -> bool:
 
 def fence_before(blobs: Blobs, job: str, attempt: int) -> None:
     blobs.put(f"jobs/{job}/begun/{attempt}", [b"begun"])
+
+
+def fence_stopped(blobs: Blobs, job: str, next_attempt: int) -> None:
+    """Its key is not that of `fence_before`, so that it can be taken back, and shows nothing to have run."""
+    blobs.put(f"jobs/{job}{STOP_FENCE}{next_attempt}", [b""])
 
 
 def noticed(blobs: Blobs, job: str, since: Point, before_attempt: float = float("inf")) -> list[Entry]:

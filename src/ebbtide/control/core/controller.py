@@ -285,10 +285,12 @@ class Controller:
             if job.ended and job.readers.held_until(job.record.keep_from) > now:
                 self.archiver.keep(job, now)
 
-    def store_arrived(self, at: float, has_twin: bool = False, copied_at: float = math.inf) -> None:
+    def store_arrived(
+        self, at: float, has_twin: bool = False, copied_at: float = math.inf, restored_at: float = 0.0
+    ) -> None:
         """The checkpoint store was made, or copied to its present place, at this time. Infinite while not known."""
         self._context.store.arrived_at, self._context.store.has_twin = at, has_twin
-        self._context.store.copied_at = min(at, copied_at)
+        self._context.store.copied_at = max(min(at, copied_at), restored_at)
         for job in self.active.values():
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import math
 import os
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from functools import partial
@@ -22,7 +23,7 @@ from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.slicing import Apply
-from ebbtide.store import marks
+from ebbtide.store import marks, witness
 from ebbtide.store.blobs import Blobs, BlobsError, DirectorySpec, MissingBlobError, UnmarkedError
 from ebbtide.store.records import DamagedRecordsError, EtcdSpec, Leadership, RecordsError, UnusableRecordsError
 
@@ -118,7 +119,7 @@ class Ownership:
                     counted = progress
                 if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
                     arrived_at = 0.0 if marked_at == self._owner.accepted_mark_at else marked_at
-                    core.store_arrived(arrived_at, has_twin, copied_at)
+                    core.store_arrived(arrived_at, has_twin, copied_at, self._owner.restored_at)
                 if not self._owner.marked:
                     if self._owner.earlier == ("",):
                         root = core.archiver.record.root if knows_its_jobs else None
@@ -147,8 +148,11 @@ class Ownership:
         found = await asyncio.to_thread(marks.terms_in, self._blobs, name)
         if (last := max([self._owner.terms, *found.values()])) > self._owner.terms and not regardless:
             return False
+        if await asyncio.to_thread(witness.count_in, path := witness.path_of(name, self._settings.blobs)) > last:
+            self._owner = structs.replace(self._owner, restored_at=time.time())
         self._owner = structs.replace(self._owner, terms=last + 1)
         await leadership.commit({OWNER: stored.encode(self._owner)})
+        await asyncio.to_thread(witness.note_count, path, last + 1)
         with suppress(BlobsError):  # as while the store is full
             await asyncio.to_thread(marks.note_term, self._blobs, name, last + 1, list(found))
         return True
