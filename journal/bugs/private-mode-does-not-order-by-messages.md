@@ -22,6 +22,16 @@ It waits while a rank that has just looked for the same name runs on, for up to 
 
 **Left.** In a constructor or `setup`, before its first message, a block that has looked first may still make a folder that another has made. Released jobs have every block run
 `if exists: rmtree` and then `mkdir` there. Up to the answer, their calls are those of a claim, and each needs the opposite answer.
+Both other answers were tried, with three ranks' real directories and four habits. Each gave the claim one winner, and each broke jobs that are right today:
+
+| in `setup` | today | a look finds the other's folder | the loser's `mkdir` fails |
+| --- | --- | --- | --- |
+| a claim that looks first | **3 winners** | 1 winner | 1 winner |
+| `if exists: rmtree`, then `mkdir` | works | fails | fails |
+| `if not exists: mkdir` and build a file there, then read it | works | fails | fails |
+| `if not exists: mkdir`, then write a file of its own | works | works | fails |
+
+The third makes the same calls as a claim that does its work in the folder, even after the answer. So a stop by name cannot be kept to claims either.
 
 A rank at first reserved only four names at a time. An independent tester (a model) saw `if not exists: makedirs` of five new levels fail in 15 of 32 tries. It now reserves sixteen (`test_a_rank_reserves_every_level_of_a_deep_makedirs`).
 

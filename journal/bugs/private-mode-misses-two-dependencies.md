@@ -16,6 +16,7 @@ wrappers, are wrapped.
 
 **Left.** A folder's times, mode and count of links are those of the rank's own copy. `stat` does not show whether they are wanted, and to call it a need would stop every `isdir` and `makedirs` of a common output folder.
 The coordinator could keep each folder's true status. But each new name and each such `stat` would then cost a round trip, in nearly every job that writes files, so that was not built.
+A trial counted such a `stat` as a listing, which is what the time depends on. Ranks that only make a common folder and write their own files in it were then stopped.
 To count only Python's `getmtime` as a need would leave `os.stat` and every other language as they are. The mode that is saved and brought back is [now the right one](common-folder-loses-its-mode.md).
 
 A dynamic program that makes the call in assembly still gets the length of its own part. To hear it, the filter would have to stop `fstat` and `lseek` by the caller's address. This part has no test of its own.
