@@ -47,3 +47,12 @@ def test_what_may_differ_from_a_run_in_place_is_named(client, ended):
     assert "kept log, which has changed" in remarks and "out, which was not shipped, still has older" in remarks
     folder.root.rename(folder.root.with_name("renamed"))
     assert "has been moved or removed" in client.bring_back(job, folder).failures[0]
+
+
+@pytest.mark.parametrize("status", [0, 3])
+def test_a_file_that_a_failed_job_has_left_in_tmpdir_is_kept(client, tmp_path, status):
+    write(tmp_path, {"mesh": "1", "parts/a": "22", "restart": "333", "old": "4444"})
+    script = f"rm old; mv mesh $TMPDIR/in; mv parts restart $TMPDIR; echo >> $TMPDIR/restart; exit {status}"
+    folder = ShippedFolder(tmp_path)
+    client.bring_back(client.wait(client.run(["sh", "-c", script], 1, directory=tmp_path).id, 120).id, folder)
+    assert sorted(path.name for path in tmp_path.rglob("*")) == (["a", "mesh", "parts", "restart"] if status else [])

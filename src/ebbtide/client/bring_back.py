@@ -30,7 +30,7 @@ from ebbtide.snapshot.setup import JOB_FOLDER, Withheld
 from ebbtide.snapshot.stand_in import MISSED
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, in_background
 from ebbtide.store.redundancy import DamagedError
-from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, versions_by_path
+from ebbtide.store.trees import ELSEWHERE, TEMPORARY, Entry, SavedTree, versions_by_path
 
 _MOST_MISSED = 20  # that are named
 _Version = tuple[int, ...]
@@ -59,11 +59,11 @@ class ShippedFolder:
         is_unchanged = path not in self.outputs and self.versions.get(path) == _version(path)
         return is_unchanged and os.path.realpath(path.parent) == str(path.parent)
 
-    def update(self, reader: ChunkReader, trees: Sequence[SavedTree], job: str) -> Outcome:
+    def update(self, reader: ChunkReader, trees: Sequence[SavedTree], job: str, has_completed: bool = True) -> Outcome:
         (known := copy.copy(self)).outputs = output_files()
         if trees and (start := Path(trees[0].start)) != Path(f"_{self.root}") and not start.is_relative_to(SHIPPED_AT):
             known.versions, known.withheld = {}, {}  # the job was given another directory
-        return _Update(known, reader, trees, job).run() if trees else Outcome()
+        return _Update(known, reader, trees, job).run(has_completed) if trees else Outcome()
 
 
 def name_missed(listed: Sequence[Entry], root: Path, start: str) -> list[str]:
@@ -102,6 +102,7 @@ class _Update:
         self._folder, self._reader, self._start, self._job = folder, reader, trees[0].start, job
         self._outcome, self._has_failed = Outcome(), False
         self._linked: dict[Path, Entry] = {}  # what has become of each shipped file that has unshipped hard links
+        self._staged = set[object]()  # the names in the ranks' TMPDIR, and those files' sizes with their times
         self._entries = self._listing(trees)
         self._folders: dict[Path, Path] = {}  # where each of the job's folders has been put
         self._made: set[Path] = set()  # those that were not there before
@@ -109,8 +110,10 @@ class _Update:
         self._hard_links: dict[int, Path] = {}  # by the job's inode number
         self._origins = self._find_origins()
 
-    def run(self) -> Outcome:
+    def run(self, has_completed: bool) -> Outcome:
         """Nothing is removed until all is in place that can be, so a return that is cut short loses no moved file."""
+        if has_completed:
+            self._staged.clear()
         if (paths := sorted(self._entries)) and not self._folder.root.exists():
             self._outcome.failures.append(f"{self._folder.root} has been moved or removed; the files go to that name")
         in_the_way = {path for path in paths if self._changes_kind(path, self._entries[path])}
@@ -151,6 +154,8 @@ class _Update:
                 )
         prefix, everything = f"_/{OTHER_NAMES}/".encode(), {tree.rank: tree.entries(self._reader) for tree in trees}
         listed = [one for own in everything.values() for one in own]
+        for one in (one for one in listed if one.path.startswith(f"{TEMPORARY}/".encode())):
+            self._staged |= {os.path.basename(one.path), os.path.basename(one.origin), (one.size, one.modified_ns)}
         self._outcome.failures += name_missed(listed, self._folder.root, self._start)
         linked = {rank: [one for one in own if one.path.startswith(prefix)] for rank, own in everything.items()}
         for other_name, ((rank, entry), *_) in versions_by_path(linked).items():
@@ -229,6 +234,8 @@ class _Update:
         if not (self._folder.is_as_shipped(path) or path in self._opened):
             if not entry.mode:
                 self._outcome.remarks.append(self._kept(path, "the job removed it"))
+        elif not (entry.mode or _is_folder(path)) and self._staged & {os.fsencode(path.name), _version(path)[2:]}:
+            self._outcome.remarks.append(f"kept {self._shown(path)}; the job stopped with it in its TMPDIR")
         elif not _is_folder(path):
             self._open(path.parent)
             path.unlink()

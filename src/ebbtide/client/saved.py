@@ -154,7 +154,8 @@ class SavedData:
         saved = self._checkpoint(with_trees=True)
         reader = ChunkReader(objects_to_read(self._transport, saved))
         try:
-            return folder.update(reader, self._open(saved).manifest.trees if saved.ref else [], self._job)
+            trees = self._open(saved).manifest.trees if saved.ref else []
+            return folder.update(reader, trees, self._job, saved.state == "completed")
         except DamagedError as error:
             raise DamagedDataError([f"the list of files: {error}"]) from None
 

@@ -226,7 +226,7 @@ def _hash_variables(job: Job, copy: TrialCopy) -> set[tuple[str, object]]:
             found.add((name, hashed.digest))
             met = {id(one): one for one in hashed.unreadable if id(one) not in followed}
             followed |= met
-            left += [(f"{name}.{at}", _still_to_come(one), _DEPTH) for at, one in enumerate(met.values())]
+            left += [(f"{name}.", list(map(_still_to_come, met.values())), _DEPTH)] if met else []
     return found
 
 
