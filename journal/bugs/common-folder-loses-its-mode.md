@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** The copy counts of the rank that has last made or renamed the folder, or set its mode.
 
+**Cost.** One more note for each such call, which is saved with the rank. That was not timed.
+
 **Test.** `test_a_common_folder_keeps_the_mode_that_one_rank_has_given_it` in `tests/directory/test_private_mode.py`.

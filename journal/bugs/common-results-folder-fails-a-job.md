@@ -11,6 +11,8 @@ Status: partly fixed
 The tester's script later failed once more in that way. If two jobs make the folder at the same moment, both undo it. One could then remove it just as the other was judging it, or the other had recorded it as an old folder.
 Two jobs in threads showed that in 52 of 200 runs, and in none after the fix. Now a folder that has gone meanwhile is not stale, and a rank's `mkdir` is recorded as that of a missing name even if another has just come first. Neither adds work to a call.
 
+**Cost.** A rollback looks into each folder that it could not remove. That was not timed.
+
 **Left.** A rollback removes a folder that the job has made if it is still empty, and the job then makes it again. Another program that has found the folder earlier, and first writes there just in between, gets `ENOENT` (12 of those 200 runs).
 Nothing shows that another has looked. To leave every folder in place would make a job skip what it does under `if not exists`, and keep its `mkdir` locks taken.
 

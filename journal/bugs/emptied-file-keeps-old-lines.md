@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** To append to shipped contents is a need of any rank that has written the file anew, unless that [came later](private-mode-does-not-order-by-messages.md). Then the later version keeps the name, even if it is empty.
 
+**Cost.** With no shared folder, such a job now stops by name. The time for the further note was not measured.
+
 **Test.** `tests/directory/test_private_mode.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Every entry has one, and a folder is recorded when a name in it changes. Elsewhere a rollback sets back the times of the job's own folders and links.
 
+**Cost.** One more record for each folder in which a name changes between two saves. That was not timed.
+
 **Test.** `tests/directory/test_own_tree.py`.

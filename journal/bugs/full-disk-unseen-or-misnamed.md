@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Those results are heard once room is tight. The journal's errors name the journal, so a machine's full disk rolls the job back.
 
+**Cost.** The worker hears more calls' results while room is tight. That was not timed.
+
 **Test.** `tests/directory/test_own_tree.py`.

@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** A worker that begins an attempt accepts its folder only while another worker of it holds a lock there. Otherwise the next attempt builds a new one.
 Whoever builds a tree claims the attempt in the store, and a second claim is refused.
 
+**Cost.** One more stored object and one listing for each attempt in shared mode. That was not timed.
+
 **Test.** `tests/directory/test_own_tree.py`.

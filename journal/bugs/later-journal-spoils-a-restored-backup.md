@@ -10,4 +10,6 @@ In another job a sound file was called stale.
 **Fix.** The store has a notice of every change in its own history. A journal of which it has none is undone only if it reaches back to where the new attempt begins.
 Otherwise it only serves to name the files that are still just as those attempts left them.
 
+**Cost.** A rollback may list the store once more for each older attempt. That was not timed.
+
 **Test.** `test_a_journal_from_after_a_backup_is_undone_only_if_it_reaches_back` in `tests/directory/test_others_data.py`.

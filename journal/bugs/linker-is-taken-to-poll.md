@@ -9,4 +9,6 @@ the ranks were then judged in mid-step, when one had written only half of the li
 
 **Fix.** The looks at a name are forgotten once the rank writes it anew. A check that falls between the eighth look and that write can still stop the job by name.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_compiler_that_has_looked_often_for_its_output_is_not_judged_halfway` in `tests/directory/test_private_mode.py`.

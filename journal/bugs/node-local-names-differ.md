@@ -13,6 +13,8 @@ as it would be on one host. Those are the calls of a program that keeps a scratc
 A Python block's `TMPDIR` has been its own since 0.5.0, and jobs append to one name there, so it is not watched. In shared mode a Python job's lookups and opens to read
 do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it finds another's name in `/dev/shm` missing, as on separate nodes.
 
+**Cost.** The worker hears of a rank's uses of such names, and a job that depends on another rank's now stops. No time was measured for this entry.
+
 **Left.** Untraced ranks share the host's `/dev/shm`. So such a job gives one host's answer under `ebbtide.run`, and that of separate nodes on a cluster. Mounts of their own would need
 namespaces, and would hide the shared memory that the caller has made for them.
 That was tried with shell commands, with the caller's segment bound into a private `/dev/shm`. The caller saw writes to it, but not a segment that was made inside, and removing the bound one failed with `EBUSY`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** The renamed file is found by its inode, and gives the copy its owner and access list. So do the renamed folders above it. A folder with no file below it cannot be found so, and such a journal has nothing else on it.
 
+**Cost.** The undo of a rename reads the file's owner and attributes. That was not timed.
+
 **Test.** `test_a_rename_in_the_journal_of_an_earlier_release_is_undone_with_its_owners` in `tests/directory/test_others_data.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Only reading its entries counts.
 
+**Cost.** It was not measured.
+
 **Test.** `tests/directory/test_node_names.py`.

@@ -10,4 +10,6 @@ With no shared folder, an outage of the store rolled such jobs back.
 **Fix.** On every cluster a file's state goes to the store before it first changes, and the rank waits out an outage. Each attempt compares the files with those notices.
 So a job that goes back beyond its journal stops by name. `--from` takes the states along if the other job had got beyond its checkpoint.
 
+**Cost.** One stored document for each path and worker, and a first change waits while the store is down. No time was measured for this entry.
+
 **Test.** `tests/directory/test_others_data.py`.

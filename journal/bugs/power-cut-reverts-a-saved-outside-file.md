@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Changed files and their folders are synced before a checkpoint is stored, before a rank moves, and before an undone record is removed.
 
+**Cost.** Each save and move waits for those syncs. That was not timed.
+
 **Test.** `tests/directory/test_others_data.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Every link on the way is read. A lock is noted in each iteration in which it is held. A program has one iteration. An import says which module it seeks in each folder.
 
+**Cost.** More calls are noted, and those needs now take a job to shared mode, or stop it. No time was measured for this entry.
+
 **Test.** `tests/directory/test_private_mode.py` and `tests/directory/test_ways_to_learn.py`.

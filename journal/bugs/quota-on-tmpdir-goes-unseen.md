@@ -9,4 +9,6 @@ In shared mode `TMPDIR` lies on another disk.
 
 **Fix.** That disk is tried too, if the rank has written there.
 
+**Cost.** One more trial of a disk before each save. That was not timed.
+
 **Test.** `test_a_quota_that_shows_only_at_a_close_is_noticed_in_a_ranks_home` in `tests/directory/test_own_tree.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** It opens the file once. If it has gone, whoever removed it has kept it.
 
+**Cost.** It was not measured.
+
 **Test.** `tests/directory/test_own_tree.py`.

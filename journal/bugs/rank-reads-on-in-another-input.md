@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Each capture tells the worker of all other files that are open or mapped. Their states, with a hash up to 64 MiB, go into the checkpoint and move with the rank.
 
+**Cost.** A capture hashes each such input once while its times stay the same. That was not timed.
+
 **Test.** `tests/directory/test_others_data.py`.

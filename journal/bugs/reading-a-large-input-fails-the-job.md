@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Only the rank's own descriptors and maps count.
 
+**Cost.** The first change of a large shipped file that is open reads the rank's descriptors and maps. That was not timed.
+
 **Test.** `tests/directory/test_private_mode.py`.

@@ -10,4 +10,6 @@ Status: fixed
 
 In between, the worker tells the coordinator. Another believes that if it had found the very same stale file, and now sees a change, since each host may have its own file of that name.
 
+**Cost.** One more entry in a checkpoint for each such file. That was not timed.
+
 **Test.** `tests/directory/test_others_data.py`.

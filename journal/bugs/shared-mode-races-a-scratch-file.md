@@ -11,4 +11,6 @@ or empties a file that another is using, the job fails and names the file. Ranks
 
 A first version failed every job in which two ranks wrote one name in an iteration and one read it back. That stopped right jobs, whose ranks took turns or wrote the same bytes.
 
+**Cost.** Such a job's reads stay traced, and each use of a scratch file writes to the journal. That was not timed.
+
 **Test.** `tests/directory/test_private_mode.py`.

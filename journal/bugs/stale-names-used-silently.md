@@ -23,6 +23,8 @@ These two causes can give the loss that was seen once, but that run depended on 
 A name that has gone is linked again to another of that very file, which the rollback seeks below the four folders above it (`directory/twins.py`). If one name cannot be undone, the job's other names for the file are stale too.
 To keep a link in the journal was rejected: the job would count it, and `gzip` declines a file with other links.
 
+**Cost.** A job now stops at those uses of a stale name. No time was measured for this entry.
+
 **Test.** `tests/directory/test_elsewhere.py`.
 
 **Still open.** The job still stops by name if the search finds no other name within 2 s of processor time, or if the job has changed or removed the file under several names since its save. `tests/known_issues/test_remainders.py` shows it.

@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** A renamed file or folder is renamed back. A removed one gets its owner, group and extended attributes as far as the cluster's user may give them.
 If its group cannot be kept, the new group gets no more than everybody has. What is read-only is opened for the undo. Where a time cannot be set, the new state is recorded as standing for the old.
 
+**Cost.** One more synced record for each outside file that is removed or gets other attributes. That was not timed.
+
 **Test.** `tests/directory/test_others_data.py`.

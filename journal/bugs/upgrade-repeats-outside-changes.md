@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** As for [a job from a backup](restored-job-repeats-an-outside-change.md), with the span from its submission to its new start. The limits that are listed there hold here too.
 To fail every such job first, as an untraced one is, would stop all those that write nothing outside.
 
+**Cost.** Such a job's reads are traced from then on. That was not timed.
+
 **Test.** `tests/directory/test_unnoted.py`, and the last test of `tests/control/test_replays.py`.

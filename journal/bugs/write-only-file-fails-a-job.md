@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** It reads such a file from a user namespace, in which an owner needs no mode (`base/closed_files.py`). That takes a process for each MiB.
 
+**Cost.** Only such files take those processes, which were not timed.
+
 **Left.** On a host with no user namespaces, or no `unshare` command, the job still fails by name. To lift the mode for a moment would work there.
 But the ranks run on during a save, so they could see that mode, another worker could save it, and putting it back could undo their own `chmod`.
 
