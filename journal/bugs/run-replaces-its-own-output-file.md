@@ -8,7 +8,7 @@ Status: partly fixed
 
 **Fix.** A file that takes the command's output is never replaced or removed, also if pipes lead there, as with `| tee out.log`. It is kept and named, like one that has changed.
 
-With `2>&1 | tee run.log`, the command's own remarks also changed the log while it was shipped, which refused 26 of 40 submissions. Such a file may now grow meanwhile.
+With `2>&1 | tee run.log`, the command's own remarks also changed the log while it was shipped, which refused 26 of 40 submissions. Such a file may now grow meanwhile, and counts as empty when a repeated submission is compared.
 
 **Cost.** One look at each process's standard input at submission, and when the files come back; the time was not measured. If the job itself writes that name, its version comes as `out.log.JOB`, even if it has printed nothing.
 

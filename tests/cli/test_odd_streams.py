@@ -44,3 +44,13 @@ def test_a_device_is_not_copied_until_the_disk_is_full():
         command = [sys.executable, "-c", READ]
         done = subprocess.run(command, stdin=zeros, capture_output=True, text=True, preexec_fn=limit_files, check=False)
     assert "standard input is a device" in done.stderr
+
+
+def test_a_repeat_is_alike_though_tee_has_added_to_its_log(tmp_path):
+    prepare = "from ebbtide.client.submission import *; print(prepare(JobConfig(command=['true'], workers=1))"
+    line = f'(until [ -e ../ready ]; do sleep 0.01; done; {sys.executable} -c "{prepare}.environment.contents)")'
+    (case := tmp_path / "case").mkdir()
+    for _ in range(2):
+        subprocess.run(f"{line} | (: > ../ready; cat) >> run.log; rm ../ready", shell=True, cwd=case, check=True)
+    first, second = (case / "run.log").read_text().split()
+    assert first == second

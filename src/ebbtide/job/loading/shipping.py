@@ -47,10 +47,12 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
                 if member.is_dir():
                     zipped.writestr(member, b"")
                     continue
+                if not chosen.keeps_times and chosen.root / name in chosen.own_logs:  # repeats compare it as empty
+                    status = (path := Path(os.devnull)).stat()
                 member.compress_type = zipfile.ZIP_STORED if status.st_size > SMALL_FILE_BYTES else zipfile.ZIP_DEFLATED
                 with open(path, "rb") as source, zipped.open(member, "w", force_zip64=True) as destination:
                     shutil.copyfileobj(source, destination, SMALL_FILE_BYTES)
-                written.append((path, member))
+                written += [(path, member)] if chosen.root / name not in chosen.own_logs else []
             for path, target in sorted((chosen.links | _links_for_secrets(chosen)).items()):
                 member = _member(str(path.relative_to(chosen.root)), stat.S_IFLNK | 0o777)
                 member.comment = b"%d" % path.lstat().st_mtime_ns if times_links else b""
@@ -60,7 +62,7 @@ def write(chosen: Plan, file: IO[bytes]) -> None:
             if chosen.above:
                 zipped.writestr(_member(ABOVE_MEMBER, stat.S_IFREG | 0o444), b"\0".join(map(bytes, chosen.above)))
         for path, member in written:
-            if path not in chosen.own_logs and (_crc_of(path) != member.CRC or version_of(path) != versions[path]):
+            if _crc_of(path) != member.CRC or version_of(path) != versions[path]:
                 raise JobError(f"{path} changed while it was being shipped; try again once it is whole")
     except UnicodeError as error:
         raise JobError(f"cannot ship {path}: {error}") from None
