@@ -6,6 +6,6 @@ Status: fixed
 
 **Cause.** A rank listened for its children only during hooks, and only once it had opened an input itself. A child gave up at the first refusal.
 
-**Fix.** A rank listens throughout its construction. A child whose rank rests at a boundary waits, and holds no socket meanwhile, so it can be saved. The rank finishes its replies before it rests.
+**Fix.** A rank listens throughout its construction. A child whose rank rests at a boundary waits, and holds no socket [between its tries](waiting-child-puts-saves-off.md), so it can be saved. The rank finishes its replies before it rests.
 
 **Test.** `tests/rank/test_inputs_in_children.py`.

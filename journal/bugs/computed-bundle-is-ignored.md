@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Its value is taken from each module that the build has loaded. A computed list in a module that is imported only later is refused.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** If the first build has listed or tested the file of an input, the job is built again with only its shipped files. It is refused unless it then makes the same inputs and has as many blocks.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

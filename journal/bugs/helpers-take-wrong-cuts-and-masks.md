@@ -9,4 +9,6 @@ Status: fixed
 
 **Fix.** `job/cuts.py` has both checks, which fail the job by name. A job may still have further blocks that take no part in a helper.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** The last two tests of `tests/job/test_helpers.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** They are shipped. Those that may be secret, and those at the top of the project, stay behind and are named.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Both are refused, with the remedy.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -11,4 +11,6 @@ length.
 **Fix.** A long line waits in a temporary file until it ends. When a job goes back beyond what was saved, the reader says so, and
 leaves out as many lines as it had passed on since.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_streams.py` and `tests/cli/test_splicer.py`.

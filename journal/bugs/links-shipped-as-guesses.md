@@ -11,4 +11,6 @@ input dangled.
 **Fix.** The copy [mirrors the user's real paths](../mirrored-paths.md), and links keep their text. Arguments, `--include` and the
 program are judged by their real paths.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** The drawn commands over links in `tests/programs/test_run.py`, and `tests/programs/test_shipping.py`.

@@ -9,4 +9,6 @@ came back as `NAME.JOB`, and a script's next step read the old one.
 
 **Fix.** `run` exits with 74.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

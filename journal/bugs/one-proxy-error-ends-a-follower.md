@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** So is any status above 500, and a 500 that does not look like a controller's reply. Requests carry idempotency keys, so a repeat is safe.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

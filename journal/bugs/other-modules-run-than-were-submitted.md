@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** [The first build](../first-build-in-a-copy.md) notes the import path at every import, and the job's spec maps such folders to their copies, which come first in blocks and their children.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -22,4 +22,6 @@ Only a Python that runs without Ebbtide's `sitecustomize`, as with `-E`, is stil
 
 A folder that holds the directory is also noted when it is listed by its absolute path, whether or not the machine has it. A top-level one, such as `/tmp`, means the machine's own.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

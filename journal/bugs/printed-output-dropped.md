@@ -11,4 +11,6 @@ were still shown live after a failed job had stored its last lines.
 **Fix.** A worker spools each 16 MiB to the store, and holds its ranks up while 128 MiB are on their way. A gap in saved output is
 an error. `wait` prints to the end. A failed attempt's log ends with what it stored.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_streams.py`, `tests/cli/test_splicer.py` and `tests/live/test_logs.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** They are fetched as soon as the job stops. If the job has started again before the command ends, the command says so.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

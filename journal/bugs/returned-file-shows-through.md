@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** When a rank removes or renames a name of the job's own that the machine has too, a note in the job's tree keeps that name, and all below it, the job's. The note is saved and rolled back with the tree.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

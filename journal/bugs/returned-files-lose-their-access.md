@@ -10,4 +10,6 @@ private folder came back 755, and nothing came back to a folder that had been re
 **Fix.** A file gets the access of the one that it replaces, or of the one that it was before the job renamed it. If its owner
 cannot be kept, it is written in place. Folders keep their modes, and a read-only one is opened for the return.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

@@ -9,4 +9,6 @@ Blocks also got the caller's scratch name, from a dict that its class leaves out
 
 **Fix.** Both changes are undone, and those two bugs stay open.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_callers_changes.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** If that name was shipped, the part gets the job's id too, as in `log.rank-1.JOB.txt`.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

@@ -12,4 +12,6 @@ directory and by the suffix `.json`.
 with keys, stores, shared folders and histories are known by their contents or their marks. An etcd key stays behind if a cluster
 file or directory in the project names it. `.env` and `*.pem` still go, since programs read such files as input.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_shipping.py` and `tests/job/test_cluster_files.py`.

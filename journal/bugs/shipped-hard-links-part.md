@@ -11,4 +11,6 @@ by the other.
 not shipped gets a stand-in name in the bundle. The return writes in place only if that name has changed, so a backup made by `cp
 -al` survives a program that replaces its files.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

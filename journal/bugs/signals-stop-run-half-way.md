@@ -11,4 +11,6 @@ key alone.
 **Fix.** `cli/stop_signals.py` only notes a first signal once the job has stopped, and takes neither a SIGHUP nor an echo for a
 second. The return removes last. A job that was there before the submission is left alone.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_streams.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** The build runs [in a copy](../first-build-in-a-copy.md). A path that the job spells out from `/` still means the real file, as it does for a block.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A module keeps its dotted name, and is looked for beside the job file first. A class is found in its module by identity, and refused if it has no name there that a worker would have too.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_first_build.py`.

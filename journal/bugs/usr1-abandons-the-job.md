@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** SIGUSR1 and SIGUSR2 do what SIGTERM does: the job saves and is cancelled, and its files come back. Unlike `mpiexec`, `run` passes no signal on to the program.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/programs/test_run.py`.

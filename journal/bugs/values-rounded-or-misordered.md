@@ -11,4 +11,6 @@ Status: fixed
 | `Sweep.product` with a set as an axis gave results in another order than the caller's cases. | It made a list before the check for a set. | Each axis is checked. |
 | `--save` wrote a `range` that crosses 2^63 as floats. | Only lists and tuples were checked by element. | So is a `range`. |
 
+**Cost.** Its effect on speed was not measured.
+
 **Tests.** `tests/job/test_collectives.py`, `tests/job/test_helpers.py` and `tests/data/test_saving.py`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A named variable that would be replaced is refused, and an inherited setting of MPI is named. `TEMP` and `TMP` stay behind only if they are absolute paths, and only OpenSSH's own `SSH_*`.
 
+**Cost.** Its effect on speed was not measured.
+
 **Test.** `tests/job/test_replaced_variables.py`.
