@@ -96,14 +96,16 @@ def _check_program(config: "JobConfig", chosen: dict[str, str]) -> _Report:
     if not (config.command and config.workers):
         raise click.UsageError("a program needs `workers` (-n), its number of ranks")
     try:
-        environment, _ = submitted(chosen, is_program=True)
+        environment, _ = submitted(chosen, is_program=True, threads=config.threads)
     except ValueError as error:
         raise click.UsageError(str(error)) from None
     with running_user_code(), Bar("Checking") as bar:
         program, files = plan_program(
             config.command, config.directory or ".", config.include, config.stdin, environment
         )
-        return check_program(program, files, config.workers, environment, lambda doing: bar.show(doing, None))
+        return check_program(
+            program, files, config.workers, environment, lambda doing: bar.show(doing, None), config.threads or 1
+        )
 
 
 def _check_job(config: "JobConfig", iterations: int | None) -> _Report:

@@ -40,20 +40,30 @@ class Report(Struct, frozen=True):
 
 
 def check_program(
-    program: Program, files: Plan, ranks: int, environment: dict[str, str], on_progress: Callable[[str], None]
+    program: Program,
+    files: Plan,
+    ranks: int,
+    environment: dict[str, str],
+    on_progress: Callable[[str], None],
+    threads: int = 1,
 ) -> Report:
     """Each run has its own copy of the files. Raises `JobError` if the program cannot run even undisturbed."""
     with tempfile.TemporaryFile() as bundle, tempfile.TemporaryDirectory(prefix="ebbtide-check-") as code:
         shipping.write(files, bundle)
         shipping.unpack(bundle, code)
-        return _compare_runs(program, code, ranks, environment, on_progress)
+        return _compare_runs(program, code, ranks, environment, on_progress, threads)
 
 
 def _compare_runs(
-    program: Program, code: str, ranks: int, environment: dict[str, str], on_progress: Callable[[str], None]
+    program: Program,
+    code: str,
+    ranks: int,
+    environment: dict[str, str],
+    on_progress: Callable[[str], None],
+    threads: int = 1,
 ) -> Report:
-    workers = min(ranks, max(len(os.sched_getaffinity(0)), HOSTS))
-    spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program)
+    workers = min(ranks, max(len(os.sched_getaffinity(0)) // threads, HOSTS))
+    spec = JobSpec("check", "", {}, ranks, Limits(workers, 1, workers), "fixed", program=program, threads=threads)
 
     def run(doing: str, disturbance: Disturbance | None = None) -> tuple[Summary, _Facts]:
         on_progress(doing)
