@@ -22,7 +22,7 @@ All trials ran on four cores of an overloaded host. "Read" means that the verdic
 | --- | --- |
 | The test of a claim saved every 10 s, in place of every second. | Less strict. The old form got 0.60 where it demands 0.7, in one run of four. It is [an open bug](bugs/claim-is-not-kept-whole.md). |
 | A test passes `unchanged=["cffi"]`. | What it asserts is the same, and alone it needs no such option. But the refusal that it avoids is [an open bug](bugs/run-refuses-a-right-script.md). |
-| The `--sharing` campaign had three long jobs and a head start. | Less strict. That is now `--head-start`, and the old workload is [an open bug](bugs/sharing-campaign-misses-its-coverage.md). The message library is still built first, as a wheel brings it. |
+| The `--sharing` campaign had three long jobs and a head start. | Less strict, as it was. It was taken out, and [later rebuilt](bugs/sharing-campaign-misses-its-coverage.md) when the old workload's demand proved to rest on luck. The message library is still built first, as a wheel brings it. |
 | The campaign demands a refusal of `--from` a job with variables. | Less strict. The old demand is [an open bug](bugs/from-refuses-a-job-with-variables.md). |
 
 ## As strict as before

@@ -519,8 +519,37 @@ def test_a_forgery_is_caught(name, forgery):
     assert check in [each.name for each in verdict.checks if each.broken], verdict.complaints
 
 
-def test_a_failed_ending_need_not_have_the_bits_of_the_resumed_programs_ending(forgery):
-    FORGERIES["a_rollback_recomputes_other_bits"][1](forgery)
-    saved = forgery.first("controller", "saved")
-    forgery.put_after(saved, saved | {"e": "exited", "key": "unrecorded"})
-    assert not next(check for check in audit(forgery.write()).checks if check.name == "same-bits").broken
+def breaks_same_bits(forgery):
+    return bool(next(check for check in audit(forgery.write()).checks if check.name == "same-bits").broken)
+
+
+def end_in_failure(forgery, is_recorded, **facts):
+    """Adds an earlier offer with other bits, which a controller may have recorded as a failed ending."""
+    again, saved = forgery.first("coordinator", "offer", term=2), forgery.first("controller", "saved")
+    offer = {key: value for key, value in again.items() if key != "program_failed"}
+    offer |= {"digest": "0" * 32, "key": "failed"} | facts
+    forgery.put_after(forgery.all("coordinator", "offer", term=1)[-1], offer)
+    if is_recorded:
+        forgery.put_after(saved, saved | {"e": "exited", "key": "failed"})
+    return offer
+
+
+@pytest.mark.parametrize("is_recorded", [True, False])
+@pytest.mark.parametrize("is_program", [True, False])
+def test_only_a_programs_failed_ending_need_not_have_the_bits_of_a_later_one(forgery, is_program, is_recorded):
+    end_in_failure(forgery, is_recorded, program_failed=is_program)
+    assert breaks_same_bits(forgery) != is_program
+
+
+def test_a_failed_ending_of_an_earlier_release_is_not_compared(forgery):
+    end_in_failure(forgery, is_recorded=True)
+    assert not breaks_same_bits(forgery)
+
+
+@pytest.mark.parametrize("has_ended_again", [True, False])
+def test_a_client_may_be_given_a_failed_ending_only_until_the_program_has_ended_again(forgery, has_ended_again):
+    offer, result = end_in_failure(forgery, True, program_failed=True), forgery.first("client", "result")
+    at = (result if has_ended_again else forgery.first("controller", "saved"))["t"]
+    given = {"e": "result", "t": at, "job": result["job"], "digest": offer["digest"], "iterations": offer["iteration"]}
+    forgery.put_after(result, given)
+    assert breaks_same_bits(forgery) == has_ended_again

@@ -22,9 +22,7 @@ from ebbtide.lab.audit import audit
 from tests.campaign.phases import LARGE_PHASES, PHASES, faults_by_phase
 from tests.campaign.run import GAP_S, campaign, crashes, run_on_cluster, shortfalls, start
 from tests.campaign.saved_work import REQUIRED_ACTIONS
-from tests.campaign.sharing import (
-    SHARING_ACTIONS,
-)
+from tests.campaign.sharing import SHARING_ACTIONS
 
 OUTAGES_S = (20.0, 45.0)
 
@@ -38,7 +36,6 @@ def main() -> None:
     parser.add_argument("--gap", type=float, default=GAP_S, help="mean seconds between a lane's faults on tasks [0.3]")
     parser.add_argument("--large", action="store_true", help="jobs of 25 to 70 MB, on hosts with their own addresses")
     parser.add_argument("--sharing", action="store_true", help="jobs that share cores, and faults aimed at them")
-    parser.add_argument("--slack", action="store_true", help="with --sharing: jobs with enough slack to share soon")
     parser.add_argument("--embedded", action="store_true", help="without etcd and Garage, which keeps deleted data")
     parser.add_argument(
         "--outages", type=float, nargs="*", default=OUTAGES_S, metavar="S", help="periods with no controller [20 45]"
@@ -54,8 +51,6 @@ def main() -> None:
         parser.error("give --large or --sharing, not both")
     elif given.large and given.embedded:
         parser.error("--large puts the stores on several addresses, so it does not go with --embedded")
-    elif given.slack and not given.sharing:
-        parser.error("--slack goes only with --sharing")
     elif given.cluster:
         faults = given.faults or 0
         problems = run_on_cluster(given.cluster, directory / "history", given.seed, faults, given.jobs, given.seconds)
@@ -65,9 +60,7 @@ def main() -> None:
         faults, tried = given.faults or 1000, Counter()
         options = {"jobs": given.jobs, "gap_s": given.gap, "large": given.large, "outages_s": given.outages}
         with start(directory, given.seed, not given.embedded, large=given.large) as cluster:
-            problems = campaign(
-                cluster, given.seed, faults, tried=tried, sharing=given.sharing, slack=given.slack, **options
-            )
+            problems = campaign(cluster, given.seed, faults, tried=tried, sharing=given.sharing, **options)
         verdict = audit(cluster.history)
         (directory / "verdict.json").write_bytes(msgspec.json.encode(verdict))
         for what, (struck, inside) in sorted(verdict.faults.by_kind.items()):

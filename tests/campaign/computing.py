@@ -2,9 +2,9 @@
 
 import random
 import secrets
-from functools import partial
 
-from tests.campaign.clients import BLOCKS, JobPlan
+from ebbtide.client import Client
+from tests.campaign.clients import BLOCK_S, BLOCKS, JobPlan
 from tests.campaign.jobs import ComputingChurn
 from tests.campaign.programs import ProgramPlan
 
@@ -13,16 +13,21 @@ NAME_PREFIX = "computing-"
 # With so much slack one whole core would cost as little as sharing, so they must also stay wide.
 PROGRAM_LIMITS = {"stretch": 8.0, "min_workers": 4}
 PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
-# For `--slack`. The Python job's fixed-size time is about a second in all, which is less than one start takes.
-SLACK_STRETCH = 100.0
 TERMS = 500_000  # take about 5 ms to sum
 
 
-def draw_python_job(draw: random.Random, iterations: int, **limits: object) -> JobPlan:
+class HeavyPlan(JobPlan):
+    """Its steps compute three times as long. The usual job earns the slack to share just before it ends, if ever."""
+
+    def submit(self, client: Client) -> str:
+        return super().submit(client, 3 * BLOCK_S)
+
+
+def draw_python_job(draw: random.Random, iterations: int, plan: type[JobPlan] = JobPlan) -> JobPlan:
     length, key = draw.randint(iterations, 2 * iterations), secrets.token_hex(8)
     params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-    options = PYTHON_LIMITS | limits | {"name": NAME_PREFIX + key}
-    return JobPlan(ComputingChurn, params, draw.randint(6, 8), "adaptive", key, options)
+    options = PYTHON_LIMITS | {"name": NAME_PREFIX + key}
+    return plan(ComputingChurn, params, draw.randint(6, 8), "adaptive", key, options)
 
 
 def draw_program(draw: random.Random, iterations: int) -> ProgramPlan:
@@ -30,7 +35,3 @@ def draw_program(draw: random.Random, iterations: int) -> ProgramPlan:
     key = secrets.token_hex(8)
     options = PROGRAM_LIMITS | {"name": NAME_PREFIX + key}
     return ProgramPlan(list(map(str, numbers)), "adaptive", key, ("0", str(TERMS)), options)
-
-
-COMPUTING_LANES = (draw_python_job, draw_program)
-SLACK_LANES = (partial(draw_python_job, stretch=SLACK_STRETCH), draw_program)

@@ -23,14 +23,7 @@ from tests.campaign.large_state import MigrationStorm, draw_large_plan, up_on_se
 from tests.campaign.leaks import LeakWatch
 from tests.campaign.programs import with_programs
 from tests.campaign.saved_work import SavedWorkClients, with_ported_jobs
-from tests.campaign.sharing import (
-    AIMED_AT_SHARING,
-    CoreStorm,
-    SharingClients,
-    SlackClients,
-    sharing_counts,
-    with_sharing_jobs,
-)
+from tests.campaign.sharing import AIMED_AT_SHARING, CoreStorm, SharingClients, sharing_counts, with_sharing_jobs
 from tests.campaign.storm import AIMED_AT_RANKS, Storm
 
 GAP_S = 0.3
@@ -62,7 +55,6 @@ def campaign(
     gap_s: float = GAP_S,
     large: bool = False,
     sharing: bool = False,
-    slack: bool = False,
     outages_s: Sequence[float] = (),
     tried: Counter[str] | None = None,
     say: Callable[[str], None] = print,
@@ -76,12 +68,10 @@ def campaign(
             clients_class = SavedWorkClients
             draw_next = with_ported_jobs(draw_next, cluster.history.with_name("inputs"), large=large)
             if sharing:
-                clients_class = SlackClients if slack else SharingClients
-                storm_class, draw_next = CoreStorm, with_sharing_jobs(draw_next, slack)
+                clients_class, storm_class, draw_next = SharingClients, CoreStorm, with_sharing_jobs(draw_next)
         load = clients_class(client, history, seed, jobs, iterations, with_programs(draw_next))
-        storm = storm_class(
-            injector, seed, faults, local=True, blackout_every=blackout_every, gap_s=gap_s, outages_s=outages_s
-        )
+        pace = {"blackout_every": blackout_every, "gap_s": gap_s, "outages_s": outages_s}
+        storm = storm_class(injector, seed, faults, local=True, keeps_half=tried is not None, **pace)
         with contextlib.closing(LeakWatch(cluster)) as watch:
             problems = _run_under_faults(load, storm, injector, float("inf"), say) + watch.finish()
         if tried is not None:

@@ -4,6 +4,7 @@ The default campaign's clients pin their jobs, and a pinned job has whole cores.
 """
 
 import contextlib
+import math
 import os
 import random
 import secrets
@@ -11,28 +12,32 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
+from threading import Event
 
+from ebbtide.autoscale.adaptive import FIRST_SAMPLES
 from ebbtide.base.history import History
 from ebbtide.cluster import Service
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
-from tests.campaign.computing import COMPUTING_LANES, NAME_PREFIX, SLACK_LANES
+from tests.campaign.computing import NAME_PREFIX, HeavyPlan, draw_program, draw_python_job
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.jobs import ComputingChurn, SerialChurn
 from tests.campaign.saved_work import SavedWorkClients
 from tests.campaign.storm import Storm
 
 # Each fault's name, the state in which the core scheduler must have its victim, and the fault that is injected.
+# The rarer state comes first: a job that faults have made late claims a core for each worker, and then none waits.
 ON_CORES = {
-    "kill_holder": ("holder", "kill_worker"),
-    "pause_holder": ("holder", "pause_worker"),
     "kill_suspended": ("suspended", "kill_worker"),
     "pause_suspended": ("suspended", "pause_worker"),
     "freeze_suspended": ("suspended", "pause_machine"),
     "kill_agent": ("suspended", "kill_agent"),
+    "kill_holder": ("holder", "kill_worker"),
+    "pause_holder": ("holder", "pause_worker"),
 }
 ON_FLOATING = {
     "kill_floating_rank": ("floating", "kill_rank"),
@@ -40,45 +45,107 @@ ON_FLOATING = {
     "kill_floating": ("floating", "kill_worker"),
     "freeze_floating": ("floating", "pause_machine"),
 }
-# For `--slack`. Only a job with slack begins to share cores, and rollbacks can take several times a job's own time.
-# With so much slack one whole core would cost as little as sharing, so the jobs must also stay wide.
-SLACK_LIMITS = {"stretch": 8.0, "min_workers": 4}
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
-OVERTIME = 2  # the storm goes on until each of `sharing_counts` has been seen, for up to this many times its faults
+LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
+OPENING_S = 180.0  # at most, for the long jobs to share, and then for the computing ones
+NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
+FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
 
 
-def with_sharing_jobs(others: DrawPlan, slack: bool) -> DrawPlan:
+def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
     """Makes most of the jobs `SerialChurn` jobs."""
 
     def draw_plan(draw: random.Random, iterations: int) -> JobPlan:
         if draw.random() < 0.3:
             return others(draw, iterations)
-        length = draw.randint(iterations // 4, iterations // 2)
-        params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
-        limits = SLACK_LIMITS if slack and draw.random() < 0.7 else {}
-        return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8), limits)
+        return _serial_churn(draw, draw.randint(iterations // 4, iterations // 2))
 
     return draw_plan
 
 
-class SharingClients(SavedWorkClients):
-    """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log."""
+def _serial_churn(draw: random.Random, length: int, **more: object) -> JobPlan:
+    params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32), **more}
+    return JobPlan(SerialChurn, params, draw.randint(4, 8), "adaptive", secrets.token_hex(8))
 
-    extra_lanes = COMPUTING_LANES
+
+class SharingClients(SavedWorkClients):
+    """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log.
+
+    A job shares cores only if it can afford to, which among so many faults is a matter of luck. So the constructor
+    runs an opening: it starts the extra lanes' first jobs, and returns once they all share. The other lanes then begin.
+    """
 
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
+        self._have_shared: set[str] = set()  # in the opening
+        self._brake = tempfile.NamedTemporaryFile()  # noqa: SIM115
+        self._long_ones_share, self._has_opened = Event(), Event()
+        self._computing_lanes = self._draw_python_job, draw_program
+        self.extra_lanes = self._computing_lanes + (self._draw_long_job,) * LONG_LANES
         super().__init__(*arguments)
+        try:
+            self._await_sharing(LONG_LANES)
+            self._long_ones_share.set()
+            self._await_sharing(len(self.extra_lanes))
+        finally:
+            self._long_ones_share.set()
+            self._has_opened.set()
+
+    def finish(self) -> None:
+        self._brake.close()  # so the long jobs stop sleeping, and can end in the time that all jobs are given
+        super().finish()
+
+    def _draw_long_job(self, draw: random.Random, iterations: int) -> JobPlan:
+        plan = _serial_churn(draw, draw.randint(2 * iterations, 3 * iterations), brake=self._brake.name)
+        return plan if self._has_opened.is_set() else replace(plan, workers=NARROW)
+
+    def _draw_python_job(self, draw: random.Random, iterations: int) -> JobPlan:
+        return draw_python_job(draw, iterations, JobPlan if self._has_opened.is_set() else HeavyPlan)
+
+    def _await_sharing(self, count: int) -> None:
+        """Until this many jobs have shared cores, or ended. If none shares in time, `sharing_counts` may show it."""
+        deadline = time.monotonic() + OPENING_S
+        while len(self._have_shared) < count and time.monotonic() < deadline:
+            time.sleep(0.2)
+            jobs = self._retry(self._client.jobs)
+            self._have_shared |= {job.id for job in jobs if job.claim is not None or job.finished_at}
+
+    def _lane(self, number: int, draw_next: DrawPlan) -> None:
+        if draw_next != self._draw_long_job:
+            (self._long_ones_share if draw_next in self._computing_lanes else self._has_opened).wait()
+        super()._lane(number, draw_next)
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
         if computes := plan.options.get("name", "").startswith(NAME_PREFIX):
             self._history.note("computes", job=job)
+        elif not self._has_opened.is_set():
+            self._earn_slack(job)
         if computes or plan.kind is SerialChurn:
             self._sharing_jobs.add(job)
+        self._has_opened.wait()
         return job
+
+    def _earn_slack(self, job: str) -> None:
+        """Pins the job wide until it is ahead of its time, and then leaves it to its policy, until it shares."""
+
+        def comes(is_reached: Callable[[JobStatus], object], within_s: float = math.inf) -> bool:
+            deadline = time.monotonic() + within_s
+            while not self._long_ones_share.wait(0.2) and time.monotonic() < deadline:
+                if is_reached(self._retry(self._client.job, job)):
+                    return True
+            return False
+
+        wanted_s = FIRST_SLACK_S
+        comes(lambda status: status.iteration >= FIRST_SAMPLES)
+        while not self._long_ones_share.is_set() and job not in self._have_shared:
+            self._retry(partial(self._client.scale, job, WIDE, key=secrets.token_hex(8)))
+            comes(lambda status, wanted_s=wanted_s: (status.slack_s or 0.0) >= wanted_s)
+            self._unless_ended(self._client.unpin, job)
+            comes(lambda _: job in self._have_shared, 10.0)
+            wanted_s *= 2
 
     def _send_request(self, job: str, size: int, asked: dict[str, int], draw: random.Random) -> None:
         chance = draw.random()
@@ -109,46 +176,60 @@ class SharingClients(SavedWorkClients):
         return wrong + ["trace.txt"] * (sorted(lines) != sorted(due))
 
 
-class SlackClients(SharingClients):
-    extra_lanes = SLACK_LANES
-
-
 class CoreStorm(Storm):
     """Also strikes workers by their state in the table of cores, and the leader as a claim changes."""
+
+    aimed_elsewhere = Storm.aimed_elsewhere + AIMED_AT_SHARING
 
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         self._tables: dict[str, CoreTable] = {}  # by machine
         self._struck: Counter[str] = Counter()  # by job
-        self._is_covered = False
+        self._spared_until: dict[str, float] = {}  # by job or machine
+        self._has_lost_a_core = False
         on_cores = partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)
-        return [*on_cores, self._look_at_coverage]
-
-    def _has_enough(self) -> bool:
-        return super()._has_enough() and (
-            self._is_covered or self._injector.injected.total() >= OVERTIME * self._enough
-        )
-
-    def _look_at_coverage(self, _: random.Random) -> None:
-        if not self._over.wait(5.0) and super()._has_enough():
-            self._is_covered = all(sharing_counts(self._injector).values())
+        return [*on_cores, self._on_contested]
 
     def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
-        what = min(faults, key=lambda what: self._injector.injected[what])
+        """The opening's jobs soon lose their slack. So until each kind has struck, only the victim is given rest."""
+        injected = self._injector.injected
+        what = min(faults, key=injected.__getitem__)
         (state, fault), for_s = faults[what], draw.choice([0.3, 1.0, 2.0, 6.0])
+        on_machine = fault in ("pause_machine", "kill_agent")
         with self._skip_if_down():
-            sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
-            jobs = [job.id for job in sharing if job.name.startswith(NAME_PREFIX) == (state == "floating")]
-            if state == "floating":  # both the Python job and the program must be struck while they still share
-                jobs = sorted(jobs, key=self._struck.__getitem__)[:1]
-            tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
-            for pid, (_, task) in tasks.items():
-                if task.machine not in self._tables and (table := _table_of(pid)):
-                    self._tables[task.machine] = table
-            tables = [self._tables[name] for name in {task.machine for _, task in tasks.values()} & self._tables.keys()]
-            if pid := _await_worker(state, tables, set(tasks), draw):
-                self._strike(what, fault, *tasks[pid], for_s)
-                self._struck[tasks[pid][0]] += 1
-                self._over.wait(draw.uniform(2.0, 10.0))
+            if found := self._find_worker(state, draw, on_machine):
+                (job, task), rest_s = found, draw.uniform(2.0, 10.0)
+                self._strike(what, fault, job, task, for_s)
+                self._struck[job] += 1
+                self._spared_until[task.machine if on_machine else job] = time.monotonic() + rest_s
+                self._over.wait(rest_s if all(injected[kind] for kind in faults) else 0.0)
+
+    def _on_contested(self, draw: random.Random) -> None:
+        """A paused holder loses its core only if no other comes free for the waiter. So the lane tries until then."""
+        if self._has_lost_a_core:
+            self._over.wait()
+            return
+        with self._skip_if_down():
+            at, found = time.time(), self._find_worker("contested", draw)
+            if found and self._injector.task("pause_worker", *found, 1.0, name="pause_contested"):
+                self._besides.append("pause_contested")
+                self._over.wait(1.0)
+                self._has_lost_a_core = bool(_cores_taken(self._injector, at))
+
+    def _find_worker(self, state: str, draw: random.Random, on_machine: bool = False) -> tuple[str, TaskView] | None:
+        """A job that shares cores, and a worker of it in this state. It leaves out those that are resting."""
+        resting = {name for name, until in list(self._spared_until.items()) if until > time.monotonic()}
+        sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
+        jobs = [job.id for job in sharing if job.name.startswith(NAME_PREFIX) == (state == "floating")]
+        jobs = [job for job in jobs if on_machine or job not in resting]
+        if state == "floating":  # both the Python job and the program must be struck while they still share
+            jobs = sorted(jobs, key=self._struck.__getitem__)[:1]
+        tasks = {task.pid: (job, task) for job in jobs for task in self._client.seats(job) if task.pid}
+        tasks = {pid: found for pid, found in tasks.items() if found[1].machine not in resting}
+        for pid, (_, task) in tasks.items():
+            if task.machine not in self._tables and (table := _table_of(pid)):
+                self._tables[task.machine] = table
+        tables = [self._tables[name] for name in {task.machine for _, task in tasks.values()} & self._tables.keys()]
+        return tasks.get(_await_worker(state, tables, set(tasks), draw))
 
     def _strike(self, what: str, fault: str, job: str, task: TaskView, for_s: float) -> None:
         if fault not in ("kill_worker", "kill_agent"):
@@ -221,6 +302,10 @@ def _table_of(pid: int) -> CoreTable | None:
     return None
 
 
+def _cores_taken(injector: Injector, since: float = 0.0) -> list[dict]:
+    return injector.recorded("worker", "core_taken", since) + injector.recorded("agent", "core_taken", since)
+
+
 def sharing_counts(injector: Injector) -> dict[str, int]:
     """How much sharing the campaign saw. It has not tried whatever has a count of 0."""
     recorded = injector.recorded
@@ -240,5 +325,5 @@ def sharing_counts(injector: Injector) -> dict[str, int]:
         "claims were changed in place": len(claims),
         "assignments moved or resized a job on shared cores": sum(bool(event["before"]) for event in shared),
         "attempts began on shared cores": sum(not event["before"] for event in shared),
-        "holders lost a core in mid-block": len(recorded("worker", "core_taken") + recorded("agent", "core_taken")),
+        "holders lost a core in mid-block": len(_cores_taken(injector)),
     } | {f"faults of the kind {what}": injector.injected[what] for what in AIMED_AT_SHARING}

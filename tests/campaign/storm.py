@@ -4,7 +4,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -16,8 +16,9 @@ from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cluster import ClusterError
-from ebbtide.protocol.api import HandoffView
+from ebbtide.protocol.api import HandoffView, TaskView
 from tests.campaign.injector import Injector, head
+from tests.campaign.tally import HANDOFF_STEPS, HandoffTally
 
 ON_TASKS = {
     "kill_worker": 30,
@@ -35,14 +36,16 @@ AIMED_AT_RANKS = tuple(f"{what}_in_{phase}" for phase in ("drain", "restore") fo
 ON_HOLDS = {("move", True): 200, ("move", False): 600, ("save", True): 600, ("save", False): 600}
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
-HANDOFF_STEPS = ("prepare", "change", "declined", "succeeded", "broken")  # the first begins a handoff; the rest end it
 FIRST_ORDER_S = 3.0  # the longest that a fault waits for a requested handoff to begin
 DROUGHT_S, LONGEST_DROUGHT_S = 8.0, 60.0  # a shortage of machines lasts until some launch has been refused
 BY_REPORT_ALONE = 0.25  # the share of aimed faults that are timed by the controller's report alone
+IN_HANDOFF = 0.54  # the campaign demands half, and needs a margin for its last faults
 
 
 class Storm:
     """Injects faults from several threads ("lanes"), each with its own seed, until `enough` have taken effect."""
+
+    aimed_elsewhere = AIMED_AT_RANKS  # than at handoffs
 
     def __init__(
         self,
@@ -54,8 +57,12 @@ class Storm:
         blackout_every: int,
         gap_s: float,
         outages_s: Sequence[float] = (),
+        keeps_half: bool = False,
     ) -> None:
-        """`outages_s` are the lengths of the periods with no controller, which are spread evenly over the faults."""
+        """`outages_s` are the lengths of the periods with no controller, which are spread evenly over the faults.
+
+        With `keeps_half`, faults are added whenever too few have struck in mid-handoff.
+        """
         self._gap_s, self._outages_s = gap_s, outages_s
         self._injector, self._cluster = injector, injector.cluster
         self._client = self._cluster.client(0.0)
@@ -69,6 +76,7 @@ class Storm:
         lanes += self._extra_lanes() + [self._on_all_controllers] * bool(outages_s)
         on_holds = [partial(self._on_holds, *kind, gaps * gap_s) for kind, gaps in ON_HOLDS.items()]
         lanes += [self._on_drains, self._on_restores, *on_holds] * local
+        lanes += [partial(self._on_handoffs, HandoffTally(injector, self.aimed_elsewhere))] * keeps_half
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -87,12 +95,9 @@ class Storm:
     def _extra_lanes(self) -> list[Callable[[random.Random], None]]:
         return []
 
-    def _has_enough(self) -> bool:
-        return self._injector.injected.total() >= self._enough + len(self._besides)
-
     def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
         try:
-            while not self._over.is_set() and not self._has_enough():
+            while not self._over.is_set() and self._injector.injected.total() < self._enough + len(self._besides):
                 lane(draw)
         finally:
             self._over.set()
@@ -165,22 +170,40 @@ class Storm:
         """A drain is short. So the lane watches all programs or all Python jobs, with its victims known."""
         what, for_s = draw.choice(["kill_rank", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
         programs = {one["job"] for one in self._injector.recorded("injector", "expected", program=True)}
-        with self._skip_if_down(), contextlib.ExitStack() as stack:
+        with self._skip_if_down():
+            jobs = [job.id for job in self._client.jobs(["running"]) if (job.id in programs) == of_programs]
+            found = self._await_line(jobs, f'"purpose":"{purpose}"', draw)
+            if found and self._injector.task(what, *found, for_s, name=f"{what}_in_drain"):
+                self._besides.append(what)
+                self._over.wait(draw.uniform(0.0, longest_rest_s))
+
+    def _on_handoffs(self, tally: HandoffTally, draw: random.Random) -> None:
+        """On a busy host handoffs are fewer and harder to hit, while the faults that come by the clock go on."""
+        what, for_s = draw.choice(["kill_worker", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
+        if self._over.wait(1.0) or tally.share() >= IN_HANDOFF:
+            return
+        with self._skip_if_down():
+            found = self._await_line([job.id for job in self._client.jobs(["running"])], '{"e":"prepare"', draw)
+            if found and self._injector.local_worker(what, *found, for_s):
+                self._besides.append(what)
+
+    def _await_line(self, jobs: Collection[str], text: str, draw: random.Random) -> tuple[str, TaskView] | None:
+        """Returns a job and one of its members, as soon as its coordinator records `text`."""
+        with contextlib.ExitStack() as stack:
             watched = []
-            for job in (job.id for job in self._client.jobs(["running"]) if (job.id in programs) == of_programs):
+            for job in jobs:
                 tasks = [task for task in self._client.seats(job) if task.state == "member" and task.pid]
                 if workers := [task for task in tasks if task.role == "worker"]:
                     for path in self._injector.files("coordinator", job=job):
-                        watched.append((job, draw.choice(workers), tail := stack.enter_context(path.open("rb"))))
-                        tail.seek(0, 2)
+                        watched.append((job, draw.choice(workers), stack.enter_context(path.open("rb"))))
+            for *_, tail in watched:  # what was written while the other jobs were looked up may be over
+                tail.seek(0, 2)
             deadline = time.monotonic() + FIRST_ORDER_S
             while time.monotonic() < deadline and not self._over.wait(0.002 if watched else 1.0):
                 for job, victim, tail in watched:
-                    if f'"purpose":"{purpose}"'.encode() in tail.read():
-                        if self._injector.task(what, job, victim, for_s, name=f"{what}_in_drain"):
-                            self._besides.append(what)
-                            self._over.wait(draw.uniform(0.0, longest_rest_s))
-                        return
+                    if text.encode() in tail.read():
+                        return job, victim
+        return None
 
     def _on_restores(self, draw: random.Random) -> None:
         with self._skip_if_down():

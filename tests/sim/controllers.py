@@ -3,7 +3,7 @@
 from ebbtide.base.work import finish
 from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller
-from ebbtide.control.core.outbox import Adopt, Fence
+from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.requests.refusals import BusyError, Refusal
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.shell.connections import PeerConnections
@@ -142,8 +142,7 @@ class LeaderTerm(Process):
         if batch.list_now:
             world.cloud.instances(self, lambda reply: machines.listed(self.now(), reply))
         for request in batch.store_requests:
-            # Nothing waits for a fence, so its time is not drawn.
-            self.after(0.01 if isinstance(request, Fence) else 10 * self.kernel.latency(), self._do, request)
+            self.after(10 * self.kernel.latency(), self._do, request)
         for client, request, answer in self._answers:
             self.kernel.stream(self, client, client.answered, request, answer)
 

@@ -1,6 +1,7 @@
 """Stories of jobs with fast copies, at real speed and with the real intervals. The judge watches each of them."""
 
 import math
+from collections import Counter
 from itertools import pairwise
 
 import pytest
@@ -12,6 +13,8 @@ from ebbtide.runtime.coordinator import copies, failures
 from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from tests.sim.copies import DAMAGES, damage
 from tests.sim.world import World
+
+BEYOND_STEPS_S = 120.0  # for a boot, a restore, all saves, and the last machine's paid minute
 
 
 class Story:
@@ -49,6 +52,21 @@ class Story:
         attempt, attempts = self.record.term, self.world.judge.jobs[self.job].attempts
         self.world.until(lambda: self.record.term > attempt and attempts[self.record.term].iterated_at)
         return attempts[self.record.term].restore
+
+    def finish_promptly(self):
+        """As `World.finish`, for a job whose own steps can outlast that patience on the machines that it draws."""
+        world, began, steps_s = self.world, self.world.kernel.now, Counter()
+        count = world.faults.count_slowness
+
+        def count_step(worker, step_s):
+            steps_s[worker] += step_s / worker.speed
+            return count(worker, step_s)
+
+        world.faults.count_slowness = count_step
+        while undone := world.undone():
+            assert world.kernel.now - began - max(steps_s.values(), default=0.0) < BEYOND_STEPS_S, undone
+            world.run(1)
+        world.judge.conclude()
 
     def spoil(self, machine, how):
         keeper, ref = self.world.cloud.agents[machine].keepers[self.job], self.record.copy.ref
@@ -526,7 +544,7 @@ def test_a_job_that_waits_for_machines_keeps_its_copy_through_a_drain(model, the
     world.run(147)
     assert drained not in world.cloud.running_machines()
     world.records.holder.core.machines.set_limits(6, None)
-    world.finish()
+    story.finish_promptly()
     assert story.record.restore.iteration == copy.ref.iteration and story.record.rollbacks == 1
 
 

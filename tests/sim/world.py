@@ -114,7 +114,7 @@ class World:
     def finish(self):
         """Every job must end with the right answer, and leave no machine."""
         began = self.kernel.now
-        while undone := self._undone():
+        while undone := self.undone():
             if self.kernel.now <= (healed_at := max(began, self.faults.healed_at)):
                 self.faults.slowed_s.clear()  # slowness before the patience begins uses none of it
             excused_until = healed_at + max(self.faults.slowed_s.values(), default=0.0)
@@ -122,7 +122,7 @@ class World:
             self.run(1)
         self.judge.conclude()
 
-    def _undone(self):
+    def undone(self):
         if not self.client.idle:
             return "a request has no answer"
         for name in self.client.jobs:

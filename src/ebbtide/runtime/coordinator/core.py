@@ -172,8 +172,9 @@ class Coordinator:
         # A program's round ends at another place in each attempt, so only its last checkpoint can be compared.
         digest = manifest.digest if ref.final or not attempt.is_program else None
         facts = {"iteration": ref.iteration, "key": ref.key, "final": ref.final, "digest": digest}
-        self._out.append(Note("offer", facts | {"stateless": manifest.is_stateless}))
         ending = self._failures.ending_of(manifest) if ref.final else None
+        facts["program_failed"] = bool(attempt.is_program and ending and ending.status)
+        self._out.append(Note("offer", facts | {"stateless": manifest.is_stateless}))
         ref = structs.replace(ref, running_s=self._reporter.running_s(now), ending=ending)
         self._out += attempt.checkpointer.committed(now, ref, manifest)
         self._review(now)
