@@ -192,3 +192,14 @@ Each had `--faults 300` and a seed that was used once, on a host with about thre
 | 9314 | the same | a93f50cb | 12 | 601 | 22 | **failed** 1 check of coverage: the computing Python job never shared. The audit held on 164,748 facts. |
 | 9315 | `--sharing --slack` | just before 4341a3aa | 12 | 337 | 38 | **failed:** only 116 faults struck in mid-handoff, and seven machines leaked for 252 to 283 s. For 220 s of the run no process wrote any event and the campaign's monotonic clock stood still, so the host seems to have been suspended. Every fault on shared cores struck. |
 | 9316 | `--sharing` | just before ece08aa0 | 12 | 600 | 28 | **failed** 2 checks of coverage: the computing Python job was never struck as it floated, and no holder lost its core. The audit held on 175,338 facts. |
+
+## With an opening
+
+The campaign now [brings its moments about](bugs/sharing-campaign-misses-its-coverage.md). Each run had `--faults 300`, a seed that was used once, and eight cores, at times beside some tests.
+The host had two to eight runnable threads to a core. No answer that was checked was wrong.
+
+| seed | options | code | faults | jobs checked | most disk | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9317 | `--sharing --embedded` | 7f084bf7, with the head start of ed243df4 | a few | 0 | | **ended** by hand, once it had shown the causes. Two of the three long jobs had not shared after 310 s, and both computing jobs had ended before the first fault. |
+| 9318 | `--sharing --embedded` | 7f084bf7, with a first form of the opening | 367 | 30 | 11 GiB | clean, on 126,395 facts. Three faults struck one job within a second, so victims are now given rest. |
+| 9319 | `--sharing --embedded` | 7f084bf7, with the opening | 367 | 34 | 9 GiB | clean, on 120,203 facts. Each kind of fault on shared cores had struck within 110 s of the first. |

@@ -1,17 +1,29 @@
-# The `--sharing` campaign can miss its faults on shared cores
+# The fault campaign missed its checks of coverage
 
-Status: open
+Status: fixed
 
-**Found by** the campaign, with seeds 4102, 9103 and 9108. [The runs since.](../real-clusters-after-the-switch.md#with-overtime-for-shared-cores)
+**Found by** the campaign: `--sharing` with seeds 4102, 9103, 9108, 9309 and 9316, among others, and the plain mode with 9311. No answer was wrong.
+[All the runs.](../real-clusters-after-the-switch.md#with-an-opening)
 
-**Cause.** Among so many faults a job with default limits has no slack, and such a job is meant to share late or not at all. So few workers wait for a core, and some kinds of fault find no victim.
-The Python job that really computes has a fixed-size time of about a second in all, so even at a stretch of 4 it has none.
+**Cause.** The test was wrong. It demanded moments that it did nothing to bring about, and that the system rightly may never offer.
+
+| demanded | why it could be missed | now |
+| --- | --- | --- |
+| Faults on workers that hold or await a shared core | A job without slack shares only after 30 times its start, and faults leave no job any slack. With a head start of 180 s, one job of three shared in time (9317). | In an opening, a client pins three long jobs wide until they are ahead of their time, and unpins them. They have the default limits, and 4 workers. |
+| A fault on a Python job's floating ranks | That job earned the slack to share about 3 s before it ended (9317), or never. | The first such job has the same limits, starts in the opening, and computes three times as long in each step. |
+| Each kind of fault on shared cores | The lane rested up to 10 s after each, while other faults made the jobs late. A late job claims a core for each worker, so none waits. | The rarest kinds come first. Until each has struck, only its victim is given rest. |
+| A holder loses its core | That needs another job's worker to wait for a whole turn. Only four holders were paused in 600 faults (9316). | A lane pauses holders for whose cores another job waits, until one has lost its core. |
+| Half of the faults strike in mid-handoff | On a busy host handoffs are fewer and harder to hit, while faults on the cloud and the controllers come by the clock (9311). | While the share is under 54%, a lane strikes a worker as soon as its coordinator begins a handoff. |
+
+The faults of the two new lanes come besides `--faults`, and count among those of which half must strike in mid-handoff. Every demanded fault strikes after the opening, with all lanes running.
+No check or limit has changed, and the other jobs are as before. `--slack` and the overtime of up to twice the faults are gone.
+
+**What it does not show.** The opening's long jobs count as jobs that shared cores. Whether one of the short jobs ever shares is still left to the policy: one did in 9318, and none in 9319.
+The expected failure that asked the policy to let such a job share is gone, since no promise says that it must.
 
 **Tried.** Pricing sharing by measured moves [changed simulated bills by about 1%, and made one job later](../real-clusters-after-the-switch.md#coverage-that-was-left-to-chance).
+A stretch of 8 or 100 made every kind strike, but a reviewer (a model) judged that workload to be weaker.
 
-The storm now goes on, up to twice its faults, until each kind has struck. Giving the jobs slack made every kind strike in one run. A reviewer (a model) judged that workload to be weaker,
-so it is under `--slack`, and plain `--sharing` keeps its first one. `--head-start` is gone.
+**Cost.** Only the test changed. The opening took 54 to 84 s.
 
-**Also open.** Any mode can miss its demand that half of the faults strike in mid-handoff. Faults on the cloud, the controllers and the stores come by the clock, and on a busy host about a third of the aimed ones miss.
-
-**Test.** `tests/known_issues/test_campaign.py` asks the policy about one such job.
+**Tests.** `tests/campaign/test_storm.py`, and the campaign itself.
