@@ -16,18 +16,24 @@ PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
 TERMS = 500_000  # take about 5 ms to sum
 
 
-class HeavyPlan(JobPlan):
-    """Its steps compute three times as long. The usual job earns the slack to share just before it ends, if ever."""
-
+class _HeavyPlan(JobPlan):
     def submit(self, client: Client) -> str:
-        return super().submit(client, 3 * BLOCK_S)
+        return super().submit(client, 10 * BLOCK_S)
 
 
-def draw_python_job(draw: random.Random, iterations: int, plan: type[JobPlan] = JobPlan) -> JobPlan:
+def made_heavy(plan: JobPlan, brake: str) -> JobPlan:
+    """The same job, but its steps compute ten times as long, while the path `brake` exists.
+
+    The usual steps are mostly overhead, so their job earns the slack to share just before it ends, if ever.
+    """
+    return _HeavyPlan(**vars(plan) | {"params": plan.params | {"brake": brake}})
+
+
+def draw_python_job(draw: random.Random, iterations: int) -> JobPlan:
     length, key = draw.randint(iterations, 2 * iterations), secrets.token_hex(8)
     params = {"blocks": BLOCKS, "iterations": length, "words": 64, "seed": draw.getrandbits(32)}
     options = PYTHON_LIMITS | {"name": NAME_PREFIX + key}
-    return plan(ComputingChurn, params, draw.randint(6, 8), "adaptive", key, options)
+    return JobPlan(ComputingChurn, params, draw.randint(6, 8), "adaptive", key, options)
 
 
 def draw_program(draw: random.Random, iterations: int) -> ProgramPlan:

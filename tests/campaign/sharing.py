@@ -23,7 +23,7 @@ from ebbtide.cluster import Service
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.protocol.api import JobStatus, TaskView
 from tests.campaign.clients import BLOCKS, DrawPlan, JobPlan
-from tests.campaign.computing import NAME_PREFIX, HeavyPlan, draw_program, draw_python_job
+from tests.campaign.computing import NAME_PREFIX, draw_program, draw_python_job, made_heavy
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.jobs import ComputingChurn, SerialChurn
 from tests.campaign.saved_work import SavedWorkClients
@@ -48,7 +48,8 @@ ON_FLOATING = {
 ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
-OPENING_S = 180.0  # at most, for the long jobs to share, and then for the computing ones
+OPENING_S = 180.0  # at most, for each stage of the opening
+HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves the processors to the others
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
@@ -74,47 +75,60 @@ class SharingClients(SavedWorkClients):
     """Clients that leave a `SerialChurn`'s size to its policy most of the time, and check its files and its log.
 
     A job shares cores only if it can afford to, which among so many faults is a matter of luck. So the constructor
-    runs an opening: it starts the extra lanes' first jobs, and returns once they all share. The other lanes then begin.
+    runs an opening with the first jobs of the extra lanes, and returns once they share. The other lanes then begin.
     """
 
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
-        self._have_shared: set[str] = set()  # in the opening
-        self._brake = tempfile.NamedTemporaryFile()  # noqa: SIM115
-        self._long_ones_share, self._has_opened = Event(), Event()
+        self._have_slack: set[str] = set()  # of the opening's jobs, and so is the next
+        self._have_shared: set[str] = set()
+        self._brake, self._heavy_brake = tempfile.NamedTemporaryFile(), tempfile.NamedTemporaryFile()  # noqa: SIM115
+        self._long_ones_have_slack, self._computing_ones_share, self._has_opened = Event(), Event(), Event()
         self._computing_lanes = self._draw_python_job, draw_program
         self.extra_lanes = self._computing_lanes + (self._draw_long_job,) * LONG_LANES
         super().__init__(*arguments)
+        # Jobs that share soon spend their slack, so the long ones stay pinned until last.
+        stages = {
+            self._long_ones_have_slack: (self._have_slack, LONG_LANES),
+            self._computing_ones_share: (self._have_shared, len(self._computing_lanes)),
+            self._has_opened: (self._have_shared, len(self.extra_lanes)),
+        }
         try:
-            self._await_sharing(LONG_LANES)
-            self._long_ones_share.set()
-            self._await_sharing(len(self.extra_lanes))
+            for is_over, (jobs, count) in stages.items():
+                self._await_stage(jobs, count)
+                is_over.set()
         finally:
-            self._long_ones_share.set()
-            self._has_opened.set()
+            for is_over in stages:
+                is_over.set()
+        self._threads.submit(self._lighten)
 
     def finish(self) -> None:
         self._brake.close()  # so the long jobs stop sleeping, and can end in the time that all jobs are given
         super().finish()
+
+    def _lighten(self) -> None:
+        self._closing.wait(HEAVY_S)
+        self._heavy_brake.close()
 
     def _draw_long_job(self, draw: random.Random, iterations: int) -> JobPlan:
         plan = _serial_churn(draw, draw.randint(2 * iterations, 3 * iterations), brake=self._brake.name)
         return plan if self._has_opened.is_set() else replace(plan, workers=NARROW)
 
     def _draw_python_job(self, draw: random.Random, iterations: int) -> JobPlan:
-        return draw_python_job(draw, iterations, JobPlan if self._has_opened.is_set() else HeavyPlan)
+        plan = draw_python_job(draw, iterations)
+        return plan if self._has_opened.is_set() else made_heavy(plan, self._heavy_brake.name)
 
-    def _await_sharing(self, count: int) -> None:
-        """Until this many jobs have shared cores, or ended. If none shares in time, `sharing_counts` may show it."""
+    def _await_stage(self, jobs: set[str], count: int) -> None:
+        """Until `jobs` has this many. If it does not in time, `sharing_counts` may show it."""
         deadline = time.monotonic() + OPENING_S
-        while len(self._have_shared) < count and time.monotonic() < deadline:
+        while len(jobs) < count and time.monotonic() < deadline:
             time.sleep(0.2)
-            jobs = self._retry(self._client.jobs)
-            self._have_shared |= {job.id for job in jobs if job.claim is not None or job.finished_at}
+            listed = self._retry(self._client.jobs)
+            self._have_shared |= {job.id for job in listed if job.claim is not None or job.finished_at}
 
     def _lane(self, number: int, draw_next: DrawPlan) -> None:
         if draw_next != self._draw_long_job:
-            (self._long_ones_share if draw_next in self._computing_lanes else self._has_opened).wait()
+            (self._long_ones_have_slack if draw_next in self._computing_lanes else self._has_opened).wait()
         super()._lane(number, draw_next)
 
     def _submit(self, plan: JobPlan) -> str:
@@ -133,16 +147,18 @@ class SharingClients(SavedWorkClients):
 
         def comes(is_reached: Callable[[JobStatus], object], within_s: float = math.inf) -> bool:
             deadline = time.monotonic() + within_s
-            while not self._long_ones_share.wait(0.2) and time.monotonic() < deadline:
+            while not self._has_opened.wait(0.2) and time.monotonic() < deadline:
                 if is_reached(self._retry(self._client.job, job)):
                     return True
             return False
 
         wanted_s = FIRST_SLACK_S
         comes(lambda status: status.iteration >= FIRST_SAMPLES)
-        while not self._long_ones_share.is_set() and job not in self._have_shared:
+        while not self._has_opened.is_set() and job not in self._have_shared:
             self._retry(partial(self._client.scale, job, WIDE, key=secrets.token_hex(8)))
-            comes(lambda status, wanted_s=wanted_s: (status.slack_s or 0.0) >= wanted_s)
+            comes(lambda status, wanted_s=wanted_s: (status.slack_s or 0.0) >= wanted_s, OPENING_S)
+            self._have_slack.add(job)
+            self._computing_ones_share.wait()
             self._unless_ended(self._client.unpin, job)
             comes(lambda _: job in self._have_shared, 10.0)
             wanted_s *= 2

@@ -165,7 +165,7 @@ def _import_afresh(
 ) -> tuple[dict[Name, bytes], set[Name], libraries.Values, set[str]]:
     """Returns `_Copy.imported`, `_Copy.unsettled`, the values in installed packages, and the modules that have run."""
     importing.repeat()
-    repeated = {name for name in sys.modules if name != "__main__" or importing.script}
+    repeated = {name for name in sys.modules.copy() if name != "__main__" or importing.script}
     variables = _Variables([])
     digests = {name: digest for name in names if (digest := variables.digest(name))}
     now = {name: Mark.of(name, variables.find(name), digest) for name, digest in digests.items()}

@@ -137,7 +137,7 @@ def _library_name(path: object) -> str:
 
 
 def _compiled_modules() -> Iterator[tuple[str, dict[str, Any]]]:
-    for name, module in list(sys.modules.items()):
+    for name, module in sys.modules.copy().items():
         if type(module) is ModuleType and str(vars(module).get("__file__")).endswith(".so"):
             yield name, vars(module)
 
