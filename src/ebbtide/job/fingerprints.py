@@ -167,4 +167,4 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
 
 
 def public_globals(module: types.ModuleType) -> dict[str, Any]:
-    return {name: value for name, value in list(vars(module).items()) if not name.startswith("__")}
+    return {name: value for name, value in vars(module).copy().items() if not name.startswith("__")}

@@ -271,7 +271,7 @@ class Survey:
         module = self.modules[home]
         if not is_own(module) or home not in self._held:
             return set()
-        members = {name: one for name, one in list(vars(module).items()) if not name.startswith("__")}
+        members = {name: one for name, one in vars(module).copy().items() if not name.startswith("__")}
         if self.used.isdisjoint(_LOOK_UPS):  # so only a package can read them, as `format` and `json` do
             return {name for name, one in members.items() if type(one) in PLAIN}
         return {
