@@ -87,11 +87,11 @@ class SharingClients(SavedWorkClients):
         self._computing_lanes = self._draw_python_job, draw_program
         self.extra_lanes = self._computing_lanes + (self._draw_long_job,) * LONG_LANES
         super().__init__(*arguments)
-        # Jobs that share soon spend their slack, so the long ones stay pinned until last.
+        # Jobs that share soon spend their slack, so the long ones stay pinned until last, and none waits for a straggler.
         stages = {
-            self._long_ones_have_slack: (self._have_slack, LONG_LANES),
+            self._long_ones_have_slack: (self._have_slack, LONG_LANES - 1),
             self._computing_ones_share: (self._have_shared, len(self._computing_lanes)),
-            self._has_opened: (self._have_shared, len(self.extra_lanes)),
+            self._has_opened: (self._have_shared, len(self.extra_lanes) - 1),
         }
         try:
             for is_over, (jobs, count) in stages.items():
