@@ -49,6 +49,7 @@ ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
+PACKING_S = 10.0  # for the moves that put jobs with new claims on the same machines
 HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves the processors to the others
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
@@ -87,7 +88,7 @@ class SharingClients(SavedWorkClients):
         self._computing_lanes = self._draw_python_job, draw_program
         self.extra_lanes = self._computing_lanes + (self._draw_long_job,) * LONG_LANES
         super().__init__(*arguments)
-        # Jobs that share soon spend their slack, so the long ones stay pinned until last, and none waits for a straggler.
+        # Sharing spends slack, so the long ones stay pinned until last. Their slowest is not awaited.
         stages = {
             self._long_ones_have_slack: (self._have_slack, LONG_LANES - 1),
             self._computing_ones_share: (self._have_shared, len(self._computing_lanes)),
@@ -96,6 +97,7 @@ class SharingClients(SavedWorkClients):
         try:
             for is_over, (jobs, count) in stages.items():
                 self._await_stage(jobs, count)
+                time.sleep(PACKING_S * (is_over is self._has_opened))
                 is_over.set()
         finally:
             for is_over in stages:
