@@ -49,7 +49,7 @@ ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
-PACKING_S = 10.0  # for the moves that put jobs with new claims on the same machines
+PACKING_S = 30.0  # at most, for the moves that put jobs with new claims on the same machines
 HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves the processors to the others
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
@@ -97,7 +97,8 @@ class SharingClients(SavedWorkClients):
         try:
             for is_over, (jobs, count) in stages.items():
                 self._await_stage(jobs, count)
-                time.sleep(PACKING_S * (is_over is self._has_opened))
+                if is_over is self._has_opened:
+                    self._await_neighbours()
                 is_over.set()
         finally:
             for is_over in stages:
@@ -127,6 +128,16 @@ class SharingClients(SavedWorkClients):
             time.sleep(0.2)
             listed = self._retry(self._client.jobs)
             self._have_shared |= {job.id for job in listed if job.claim is not None or job.finished_at}
+
+    def _await_neighbours(self) -> None:
+        """Until two machines each have more of the long jobs' workers than cores, and those of more than one job."""
+        deadline, crowded = time.monotonic() + PACKING_S, 0
+        while crowded < 2 and time.monotonic() < deadline:
+            time.sleep(0.2)
+            jobs = [self._retry(self._client.job, job) for job in self._have_slack & self._have_shared]
+            machines = {name for job in jobs for name in job.machines}
+            by_machine = [[job.machines.get(name, 0) for job in jobs] for name in machines]
+            crowded = sum(sum(workers) > max(SLOTS, *workers) for workers in by_machine)
 
     def _lane(self, number: int, draw_next: DrawPlan) -> None:
         if draw_next != self._draw_long_job:
