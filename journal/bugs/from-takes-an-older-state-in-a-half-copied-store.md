@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** If that checkpoint is truly lost, the older one can be used only after `--accept-loss`, or after a resume of the source.
 
-**Test.** The last of `tests/control/test_copied_store.py`.
+**Test.** `test_a_job_starts_from_anothers_older_checkpoint_only_if_the_newest_cannot_be_on_its_way`.

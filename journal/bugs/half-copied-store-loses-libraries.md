@@ -12,4 +12,4 @@ If one of those jobs cannot be read yet, it becomes the pack's user, so the pack
 **Cost.** In a copied or upgraded store, each leader reads the catalogue's older part and those jobs' image indexes once, or at each such deletion until all can be read. It was not timed.
 A pack that stayed for want of the catalogue goes only with the next job that maps the same files.
 
-**Tests.** `tests/store/test_mapped_files.py::test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_older_jobs`, and the last two of `tests/control/test_copied_store.py`.
+**Tests.** `tests/store/test_mapped_files.py::test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_older_jobs`, and `test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_a_cancelled_job` with the test after it.

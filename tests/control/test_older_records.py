@@ -128,3 +128,43 @@ async def test_records_from_earlier_in_the_same_leader_term_are_warned_of(tmp_pa
         await rig.start(rig.leader, leading=True)
         while not any("are older" in one for one in (await rig.ok("GET", "/health"))["warnings"]):
             await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize("is_new_copy", [False, True])
+async def test_no_job_starts_in_the_folder_that_a_missing_mount_shows(is_new_copy, tmp_path, monkeypatch):
+    async def counted(more_than):
+        while (count := max(marks.terms_in(open_blobs(rig.leader.blobs), "test").values(), default=0)) <= more_than:
+            await asyncio.sleep(0.02)
+        return count
+
+    async def restart(change):
+        await rig.stop(rig.leader.name)
+        change()
+        await rig.start(rig.leader, leading=True)
+
+    monkeypatch.setattr("ebbtide.control.shell.ownership._CHECK_EVERY_S", 0.05)
+    store, under, disk = tmp_path / "blobs", tmp_path / "under", tmp_path / "disk"
+    async with serving(tmp_path) as rig, asyncio.timeout(60):
+        count = await counted(0)
+        await restart(lambda: shutil.copytree(store.rename(under), store))
+        count = await counted(count)
+        await restart(lambda: None)
+        await counted(count)
+        await restart(lambda: store.rename(disk) and (shutil.copytree if is_new_copy else shutil.move)(under, store))
+        if not is_new_copy:
+            while not any("is older" in one for one in (await rig.ok("GET", "/health"))["warnings"]):
+                await asyncio.sleep(0.02)
+        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+        if not is_new_copy:
+            await rig.job(lambda status: "not older than the records" in status["reason"])
+            await restart(lambda: store.rename(under) and disk.rename(store))
+        await rig.job(lambda status: status["state"] == "running")
+
+
+def test_a_job_gets_no_workers_while_the_store_is_older(world):
+    world.core.set_store_older(True)
+    job = world.submit()
+    world.run(100)
+    assert not world.tasks(job)
+    world.core.set_store_older(False)
+    world.until(lambda: world.status(job).state == "running", 100)

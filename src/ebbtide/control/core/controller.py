@@ -257,6 +257,16 @@ class Controller:
                     if not failed and (job := self.active.get(request.job)):
                         recovery.end_wait(job)
                         self.follow_up(now, job)
+                case store_requests.FindOutsideObjects():
+                    self._given_up.done(now)
+                    job = _by_full_id(self.active, request.job)
+                    if (
+                        job
+                        and isinstance(outcome, store_requests.Usage)
+                        and outcome.outside_objects >= job.record.outside_objects
+                    ):
+                        recovery.end_wait(job)
+                        self._given_up.done(-math.inf)  # `resume --all` may have many more
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
@@ -294,6 +304,12 @@ class Controller:
         for job in self.active.values():
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)
+
+    def set_store_older(self, is_older: bool) -> None:
+        """No job starts in a store that has gone back, since it would save where the right one will hide that."""
+        if is_older != self._context.store.is_older:
+            self._context.store.is_older = is_older
+            self.planner.request_pass()
 
     def found_completed(self, now: float, job: Job) -> None:
         """The records are older than the store, in which this job has completed. It must not run again."""
@@ -526,6 +542,7 @@ class Controller:
                 seats={number: task.machine for number, task in job.tasks.by_number.items()},
                 lost=list(job.tasks.lost()),
             )
+            job.restarts.awaits_checkpoint = job.has_outside_objects and not job.is_stopped
             if job.has_tasks:
                 reports.await_runtime(job, now)
                 self._judge_losses(now, job)

@@ -55,6 +55,7 @@ class Store(Struct):
 
     arrived_at: float = 0.0  # see `Controller.store_arrived`
     copied_at: float = 0.0  # the same, or earlier if its files have only been given other attributes since
+    is_older: bool = False  # see `Controller.set_store_older`
     has_twin: bool = False  # it may be a copy of a folder which some hosts still have in its place
 
 

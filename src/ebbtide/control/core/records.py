@@ -181,6 +181,7 @@ class JobRecord(Record):
     may_turn_back: bool = False  # to `unrestored`, since no later attempt has run or has undone anything
     may_give_up: CheckpointRef | None = None  # it has failed over this one, and was told that a resume may give it up
     ran_untraced: bool = False  # in its newest attempt that has had tasks. See `JobReport.is_untraced`
+    outside_objects: int = 0  # the notices and removed files that the store had when it stopped, until it runs again
     stood_at: str | None = None  # the key of the checkpoint at which a stop held its ranks, until they run again
 
     @classmethod

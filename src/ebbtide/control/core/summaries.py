@@ -119,11 +119,13 @@ def obstacle(job: Job) -> str | None:
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
+    if job.context.store.is_older and not job.has_tasks:
+        return "it waits for a checkpoint store that is not older than the records"
     if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.restarts.awaits_checkpoint:
         return (
-            f"it waits for its checkpoint to be copied into the store: {record.last_failure}. "
+            f"it waits for its checkpoint to be copied into the store: {_lack(job)}. "
             f"If that is lost, `ebbtide resume {job.id}` goes on without it"
         )
     if job.work.owes_search:
@@ -155,6 +157,14 @@ def obstacle(job: Job) -> str | None:
     if sizing.declined is not None and job.wanted != job.size:
         return f"its last change was declined, and will be asked again: {sizing.declined}"
     return None
+
+
+def _lack(job: Job) -> str:
+    return (
+        "what it knows of files outside its directory must be there too"
+        if job.has_outside_objects
+        else job.record.last_failure
+    )
 
 
 def _store_trouble(job: Job) -> str:

@@ -42,6 +42,7 @@ _DISPENSABLE: dict[str, type[stored.Record]] = {
     "pulse": stored.Record,
 }
 _WAY_OUT = "Restore it, or see `ebbtide serve --help` for --accept-loss"
+_OLDER_STORE = f"the checkpoint store is older than the records, so no job starts. Is its disk mounted? {_WAY_OUT}"
 _OUTDATED = (
     "the records are older than the checkpoint store, so later jobs and results are not shown. Restore both stores "
     "from one backup; or, to get those back, move the records away and see `ebbtide serve --help` for --accept-loss"
@@ -98,6 +99,13 @@ class Ownership:
                 await asyncio.to_thread(marks.check_mark, self._blobs, name)
                 self._health.warn("mark", None)
                 marked_at = copied_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
+                is_accepted = is_outdated is None and not knows_its_jobs
+                core.set_store_older(is_older := await self._is_older(marked_at, is_accepted))
+                self._health.warn("older", _OLDER_STORE if is_older else None)
+                if is_older:
+                    core.store_arrived(math.inf, has_twin)
+                    await asyncio.sleep(pause_s)
+                    continue
                 if isinstance(spec, DirectorySpec):  # a file system's snapshot keeps all but the device
                     copied_at = await asyncio.to_thread(marks.copied_at, spec, name)
                     status = await asyncio.to_thread(os.stat, spec.path)
@@ -139,8 +147,16 @@ class Ownership:
 
     def end_term(self) -> None:
         """Lifts the warnings, since only a leader keeps them up to date."""
-        for subject in "records", "mark", "age", "archive", "copy", "machines":
+        for subject in "records", "mark", "older", "age", "archive", "copy", "machines":
             self._health.warn(subject, None)
+
+    async def _is_older(self, marked_at: float, is_accepted: bool) -> bool:
+        """Whether the checkpoint store has gone back, as to the folder under a mount point. A new copy has not."""
+        found = await asyncio.to_thread(marks.terms_in, self._blobs, self._settings.deployment)
+        (seen_at, seen), count = self._owner.seen, max(found.values(), default=0)
+        if not (is_older := 0 < count < seen and marked_at <= seen_at and not is_accepted):
+            self._owner = structs.replace(self._owner, seen=(marked_at, count))  # recorded with the next count
+        return is_older
 
     async def _count_term(self, leadership: Leadership, regardless: bool) -> bool:
         """False if the checkpoint store has had a leader of which the records know nothing."""

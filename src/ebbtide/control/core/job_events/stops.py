@@ -47,7 +47,9 @@ def resume(job: Job, now: float, limits: Limits, new_arithmetic: bool) -> None:
     if job.restarts.awaits_checkpoint and not job.is_stopped:
         record.saved_at = now
         job.log.event(now, "resume", "its owner lets it go on without the checkpoint that is missing")
-    job.restarts.awaits_checkpoint = False
+        record.outside_objects = 0
+    is_older_than_store = job.may_be_half_copied and job.submitted.submitted_at < job.context.store.arrived_at
+    job.restarts.awaits_checkpoint = job.has_outside_objects and is_older_than_store
     if job.room.wait:
         job.room.wait, job.room.is_ignored, record.admitted_bytes = None, True, job.checkpoint_bytes
     if new_arithmetic:

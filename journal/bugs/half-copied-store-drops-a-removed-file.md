@@ -1,0 +1,17 @@
+# In a half-copied store, a resumed job does without a file that it had removed
+
+Status: partly fixed
+
+**Found by** an independent tester (a model). With no shared folder, a job had removed an outside input since its last save, and failed. It was resumed when a copy had brought its checkpoint, but not
+`removed/` and `elsewhere/`. It completed with 0 for 42, and the file was not put back.
+
+**Cause.** Those objects are written after the checkpoint, so nothing names them, and their absence passes for "none".
+
+**Fix.** Within seconds of a job's stop, the leader records how many such objects it has. In a store that has been copied since, a resumed job waits until as many are there, or until it is resumed again.
+
+**Cost.** The count comes from a listing that was made already. In a copied store, such a job starts up to 2 s later.
+
+**Still open.** Nothing is counted if the controller stops before that listing, as after a crash or a quick `down --now`, or if an earlier release stopped the job. To cover a crash, every change of an outside file
+would have to wait for the leader's commit, and jobs could no longer run on without a controller.
+
+**Tests.** The last of `tests/control/test_copied_store.py`; for the open part, `tests/known_issues/test_half_copied_store.py`.
