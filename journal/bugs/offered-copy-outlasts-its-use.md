@@ -17,4 +17,4 @@ So does a second version of a removed file, which somebody else has made and the
 **Cost.** Each attempt makes one more `lstat` for each outside file that it knows, and reads a copy before it removes it. That was not measured.
 Once a job has written the file anew, a job that starts `--from` its earlier checkpoint no longer finds the old version beside it.
 
-**Test.** `test_no_offered_copy_is_left_once_a_later_attempt_has_undone_the_file` and the next, in `tests/directory/test_others_data.py`. The load that first showed it was not run again.
+**Test.** `test_no_offered_copy_is_left_once_a_later_attempt_has_undone_the_file` and the next, in `tests/directory/test_others_data.py`. On a cluster, a job that writes a map anew in each step and loses its machine lists the copy under 637d5ffb, and not now. The load that first showed the bug was not run again.

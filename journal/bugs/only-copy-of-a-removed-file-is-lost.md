@@ -18,6 +18,6 @@ At first it made none if the journal was in a shared folder. But `--from` reads 
 
 **Left.** With no room in the store, and no room or higher folder on its own disk, the file is only in the journal, and the job's log says so. Only `resume` then puts it back, and with no shared folder it is lost with the machine.
 No place that outlasts the machine is left, so the only cure is to refuse the removal. Waiting for room hung a job that deleted files to make some.
-`delete` takes the stored copy with the rest of the job.
+`delete` takes the stored copy with the rest of the job. It leaves a spare, which the job's log has named.
 
 **Test.** `tests/directory/test_others_data.py`. What is left is in `tests/known_issues/test_files.py`.
