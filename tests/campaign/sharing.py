@@ -49,7 +49,8 @@ ON_CLAIMS = "takeover_at_claim"
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
-PACKING_S = 30.0  # at most, for the moves that put jobs with new claims on the same machines
+PACKING_S = 60.0  # at most, for the moves that put jobs with new claims on the same machines
+SETTLED_S = 2.0
 HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves the processors to the others
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
@@ -130,14 +131,19 @@ class SharingClients(SavedWorkClients):
             self._have_shared |= {job.id for job in listed if job.claim is not None or job.finished_at}
 
     def _await_neighbours(self) -> None:
-        """Until two machines each have more of the long jobs' workers than cores, and those of more than one job."""
-        deadline, crowded = time.monotonic() + PACKING_S, 0
-        while crowded < 2 and time.monotonic() < deadline:
+        """Until two machines each have more of the long jobs' workers than cores, and those of more than one job.
+
+        That must last, since a job that is moving has workers in both places.
+        """
+        began = since = time.monotonic()
+        while time.monotonic() < min(since + SETTLED_S, began + PACKING_S):
             time.sleep(0.2)
             jobs = [self._retry(self._client.job, job) for job in self._have_slack & self._have_shared]
             machines = {name for job in jobs for name in job.machines}
             by_machine = [[job.machines.get(name, 0) for job in jobs] for name in machines]
-            crowded = sum(sum(workers) > max(SLOTS, *workers) for workers in by_machine)
+            is_packed = sum(sum(workers) > max(SLOTS, *workers) for workers in by_machine) >= 2
+            if not is_packed or any(job.workers != sum(job.machines.values()) for job in jobs):
+                since = time.monotonic()
 
     def _lane(self, number: int, draw_next: DrawPlan) -> None:
         if draw_next != self._draw_long_job:

@@ -85,7 +85,7 @@ class Transport:
             return True
 
         while True:
-            timed_out = False
+            timed_out, strangers = False, 0
             for address in sorted(self.access.addresses, key=lambda address: address != self.leader):
                 keep_waiting = partial(is_working, address, time.monotonic() + wait_s)
                 if self._would_waste(address, body) and not self._leads(address, try_s):
@@ -105,7 +105,10 @@ class Transport:
                     if status < 300:
                         self.leader = self._answered = address
                         return reply
-                    failures[address] = _passing_trouble(address, status, reply)
+                    failures[address], is_stranger = _passing_trouble(status, reply)
+                    # Another program may have taken the port of a controller that is down, while the others serve.
+                    if (strangers := strangers + is_stranger) == len(self.access.addresses):
+                        raise ClientError(f"{address}: {failures[address]}")
             detail = "; ".join(f"{address}: {failure}" for address, failure in failures.items())
             if time.monotonic() >= deadline:
                 raise UnreachableError(f"no controller answered within {self.patience_s:g} s ({detail})")
@@ -213,8 +216,8 @@ class _Line(io.RawIOBase):
                     raise
 
 
-def _passing_trouble(address: str, status: int, reply: bytes) -> str:
-    """Why a request is worth repeating. Raises the error if it is not.
+def _passing_trouble(status: int, reply: bytes) -> tuple[str, bool]:
+    """Why a request failed, and whether only another address can help. Raises a controller's own verdict.
 
     A reply that is not a controller's is never a refusal: a proxy's 404 must not be taken to mean that a job is gone.
     """
@@ -223,12 +226,12 @@ def _passing_trouble(address: str, status: int, reply: bytes) -> str:
     except msgspec.DecodeError:
         text = f"it answered with HTTP status {status}, and not as a controller does"
         if status in _PASSING_AT_A_PROXY:
-            return text
+            return text, False
         advice = "must accept bodies of 64 MiB" if status == 413 else "must pass on all below this address"
-        raise ClientError(f"{address}: {text}. A proxy {advice}") from None
+        return f"{text}. A proxy {advice}", True
     if status <= 500:  # above that a controller sends only 503, and a proxy may send JSON too
         raise RefusedError(status, problem.error, problem.code) if status < 500 else ClientError(problem.error)
-    return problem.error
+    return problem.error, False
 
 
 def parse(reply: bytes, kind: type[T]) -> T:
