@@ -203,6 +203,7 @@ The host had two to eight runnable threads to a core. No answer that was checked
 | 9317 | `--sharing --embedded` | 7f084bf7, with the head start of ed243df4 | a few | 0 | | **ended** by hand, once it had shown the causes. Two of the three long jobs had not shared after 310 s, and both computing jobs had ended before the first fault. |
 | 9318 | `--sharing --embedded` | 7f084bf7, with a first form of the opening | 367 | 30 | 11 GiB | clean, on 126,395 facts. Three faults struck one job within a second, so victims are now given rest. |
 | 9319 | `--sharing --embedded` | 7f084bf7, with the opening | 367 | 34 | 9 GiB | clean, on 120,203 facts. Each kind of fault on shared cores had struck within 110 s of the first. |
-| 9320 | `--sharing` | the same, on a later trunk | about 140 | 1 | 9 GiB | **failed,** and was ended by hand: [a client's `ebbtide.run` raised](bugs/run-fails-during-another-threads-import.md). The hypervisor took up to half of the processors. The Python job, then three times as heavy, had no slack for 120 s, and meanwhile the long jobs spent theirs. So it is heavier now, and they stay pinned until it shares. |
+| 9320 | `--sharing` | the same, on a later trunk | about 140 | 1 | 9 GiB | **failed,** and was ended by hand: [a client's `ebbtide.run` raised](bugs/run-fails-during-another-threads-import.md). The hypervisor took up to half of the processors. The Python job, then three times as heavy, had no slack for 120 s, and meanwhile the long jobs spent theirs. So it is heavier now. |
 | 9321 | `--sharing` | with those changes | about 230 | 2 | 16 GiB | **failed,** and was ended by hand: [another program took a dead controller's port](bugs/stranger-on-a-port-fails-calls.md). No holder had lost its core either, since the faults began before the long jobs were neighbours. So the opening now waits for that. |
 | 9322 | `--sharing` | f092c978 | about 30 | 0 | | **ended** by hand. The opening had taken jobs in mid-move for neighbours, so no worker was waiting for a core when the faults began. |
+| 9323 | `--sharing` | with that mended | about 25 | 0 | | **ended** by hand. The Python job had stopped sharing again while the long jobs became neighbours. So the computing jobs now start last. |

@@ -51,6 +51,7 @@ LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
 PACKING_S = 60.0  # at most, for the moves that put jobs with new claims on the same machines
 SETTLED_S = 2.0
+STRAGGLER_S = 30.0  # for the last long job to earn its slack, if the estimate of its fixed-size time is low
 HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves the processors to the others
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
@@ -82,28 +83,25 @@ class SharingClients(SavedWorkClients):
 
     def __init__(self, *arguments: object) -> None:
         self._sharing_jobs: set[str] = set()
+        self._computing_jobs: set[str] = set()
         self._have_slack: set[str] = set()  # of the opening's jobs, and so is the next
         self._have_shared: set[str] = set()
         self._brake, self._heavy_brake = tempfile.NamedTemporaryFile(), tempfile.NamedTemporaryFile()  # noqa: SIM115
-        self._long_ones_have_slack, self._computing_ones_share, self._has_opened = Event(), Event(), Event()
+        self._long_ones_have_slack, self._long_ones_share, self._has_opened = Event(), Event(), Event()
         self._computing_lanes = self._draw_python_job, draw_program
         self.extra_lanes = self._computing_lanes + (self._draw_long_job,) * LONG_LANES
         super().__init__(*arguments)
-        # Sharing spends slack, so the long ones stay pinned until last. Their slowest is not awaited.
-        stages = {
-            self._long_ones_have_slack: (self._have_slack, LONG_LANES - 1),
-            self._computing_ones_share: (self._have_shared, len(self._computing_lanes)),
-            self._has_opened: (self._have_shared, len(self.extra_lanes) - 1),
-        }
         try:
-            for is_over, (jobs, count) in stages.items():
-                self._await_stage(jobs, count)
-                if is_over is self._has_opened:
-                    self._await_neighbours()
-                is_over.set()
+            self._await(lambda: len(self._have_slack) >= LONG_LANES - 1)
+            self._await(lambda: len(self._have_slack) == LONG_LANES, STRAGGLER_S)
+            self._long_ones_have_slack.set()
+            self._await(lambda: len(self._have_shared) >= LONG_LANES - 1)
+            self._await_neighbours()
+            self._long_ones_share.set()  # the computing jobs come last, since on a busy host they soon stop sharing
+            self._await(lambda: len(self._have_shared & self._computing_jobs) == len(self._computing_lanes))
         finally:
-            for is_over in stages:
-                is_over.set()
+            for stage in self._long_ones_have_slack, self._long_ones_share, self._has_opened:
+                stage.set()
         self._threads.submit(self._lighten)
 
     def finish(self) -> None:
@@ -122,10 +120,10 @@ class SharingClients(SavedWorkClients):
         plan = draw_python_job(draw, iterations)
         return plan if self._has_opened.is_set() else made_heavy(plan, self._heavy_brake.name)
 
-    def _await_stage(self, jobs: set[str], count: int) -> None:
-        """Until `jobs` has this many. If it does not in time, `sharing_counts` may show it."""
-        deadline = time.monotonic() + OPENING_S
-        while len(jobs) < count and time.monotonic() < deadline:
+    def _await(self, is_reached: Callable[[], bool], within_s: float = OPENING_S) -> None:
+        """A stage of the opening. If it is not reached in time, `sharing_counts` may show it."""
+        deadline = time.monotonic() + within_s
+        while not is_reached() and time.monotonic() < deadline:
             time.sleep(0.2)
             listed = self._retry(self._client.jobs)
             self._have_shared |= {job.id for job in listed if job.claim is not None or job.finished_at}
@@ -147,13 +145,14 @@ class SharingClients(SavedWorkClients):
 
     def _lane(self, number: int, draw_next: DrawPlan) -> None:
         if draw_next != self._draw_long_job:
-            (self._long_ones_have_slack if draw_next in self._computing_lanes else self._has_opened).wait()
+            (self._long_ones_share if draw_next in self._computing_lanes else self._has_opened).wait()
         super()._lane(number, draw_next)
 
     def _submit(self, plan: JobPlan) -> str:
         job = super()._submit(plan)
         if computes := plan.options.get("name", "").startswith(NAME_PREFIX):
             self._history.note("computes", job=job)
+            self._computing_jobs.add(job)
         elif not self._has_opened.is_set():
             self._earn_slack(job)
         if computes or plan.kind is SerialChurn:
@@ -177,7 +176,7 @@ class SharingClients(SavedWorkClients):
             self._retry(partial(self._client.scale, job, WIDE, key=secrets.token_hex(8)))
             comes(lambda status, wanted_s=wanted_s: (status.slack_s or 0.0) >= wanted_s, OPENING_S)
             self._have_slack.add(job)
-            self._computing_ones_share.wait()
+            self._long_ones_have_slack.wait()
             self._unless_ended(self._client.unpin, job)
             comes(lambda _: job in self._have_shared, 10.0)
             wanted_s *= 2
