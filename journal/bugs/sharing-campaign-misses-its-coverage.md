@@ -16,14 +16,17 @@ Status: fixed
 | Half of the faults strike in mid-handoff | On a busy host handoffs are fewer and harder to hit, while faults on the cloud and the controllers come by the clock (9311). | While the share is under 54%, a lane strikes a worker as soon as its coordinator begins a handoff. |
 
 The faults of the two new lanes come besides `--faults`, and count among those of which half must strike in mid-handoff. Every demanded fault strikes after the opening, with all lanes running.
-No check or limit has changed, and the other jobs are as before. `--slack` and the overtime of up to twice the faults are gone.
+No limit has changed, and the other jobs are as before. `--slack` and the overtime of up to twice the faults are gone.
 
-**What it does not show.** The opening's long jobs count as jobs that shared cores. Whether one of the short jobs ever shares is still left to the policy: one did in 9318, and none in 9319.
+**Review.** A model that had not written this judged it as strict in all checks of answers, and weaker in three points of coverage. Two are mended: sharing is counted only from the first fault,
+and a coordinator, a machine and a controller must each be struck in mid-handoff. The third follows.
+
+**What it does not show.** No job with default limits need come to share unaided, since the opening's long jobs count. One short job did in 9318 and none in 9319, where earlier runs had up to ten.
 The expected failure that asked the policy to let such a job share is gone, since no promise says that it must.
 
 **Tried.** Pricing sharing by measured moves [changed simulated bills by about 1%, and made one job later](../real-clusters-after-the-switch.md#coverage-that-was-left-to-chance).
 A stretch of 8 or 100 made every kind strike, but a reviewer (a model) judged that workload to be weaker.
 
-**Cost.** Only the test changed. The opening took 54 to 193 s.
+**Cost.** Only the test changed. The opening takes one to three minutes.
 
 **Tests.** `tests/campaign/test_storm.py`, and the campaign itself.

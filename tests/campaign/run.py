@@ -24,11 +24,16 @@ from tests.campaign.leaks import LeakWatch
 from tests.campaign.programs import with_programs
 from tests.campaign.saved_work import SavedWorkClients, with_ported_jobs
 from tests.campaign.sharing import AIMED_AT_SHARING, CoreStorm, SharingClients, sharing_counts, with_sharing_jobs
-from tests.campaign.storm import AIMED_AT_RANKS, Storm
+from tests.campaign.storm import AIMED_AT_RANKS, ON_CONTROLLERS, Storm
 
 GAP_S = 0.3
 TRACEBACK = b"Traceback (most recent call last):\n"  # a job's own is logged too, but quoted, on one line
 QUIET_S = 240.0  # the campaign fails if no fault finds a victim for this long
+IN_HANDOFF_TOO = {
+    "a coordinator": ("kill_coordinator", "pause_coordinator"),
+    "a machine": ("kill_machine", "pause_machine", "isolate_machine"),
+    "a controller": ON_CONTROLLERS,
+}
 
 
 def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = False) -> Cluster:
@@ -167,4 +172,7 @@ def shortfalls(verdict: Verdict) -> list[str]:
     faults = verdict.faults
     # Faults aimed at cores or claims are counted by `sharing_counts`, and those aimed at ranks by phase.
     others = faults.struck - sum(faults.by_kind.get(what, (0, 0))[0] for what in AIMED_AT_SHARING + AIMED_AT_RANKS)
+    for victim, kinds in IN_HANDOFF_TOO.items():  # or the faults that are added on workers could stand in for these
+        inside = sum(faults.by_kind.get(what, (0, 0))[1] for what in kinds)
+        untried += [f"no fault struck {victim} in mid-handoff"] * (not inside)
     return untried + [f"only {faults.in_handoff} faults struck in mid-handoff"] * (2 * faults.in_handoff < others)

@@ -336,18 +336,20 @@ def _table_of(pid: int) -> CoreTable | None:
     return None
 
 
-def _cores_taken(injector: Injector, since: float = 0.0) -> list[dict]:
+def _cores_taken(injector: Injector, since: float) -> list[dict]:
     return injector.recorded("worker", "core_taken", since) + injector.recorded("agent", "core_taken", since)
 
 
 def sharing_counts(injector: Injector) -> dict[str, int]:
-    """How much sharing the campaign saw. It has not tried whatever has a count of 0."""
+    """How much sharing the campaign saw after its opening. It has not tried whatever has a count of 0."""
     recorded = injector.recorded
+    since = min((fault["at"] for fault in recorded("injector", "fault")), default=math.inf)
     computing = {event["job"] for event in recorded("injector", "computes")}
 
     def on_shared_cores(kind: str) -> list[dict]:
         """The computing jobs have easier limits, so they must not stand in for the others."""
-        return [one for one in recorded("controller", kind) if one["claim"] is not None and one["job"] not in computing]
+        events = recorded("controller", kind, since)
+        return [one for one in events if one["claim"] is not None and one["job"] not in computing]
 
     shared, claims = on_shared_cores("assignment"), on_shared_cores("claim")
     programs = {event["job"] for event in recorded("injector", "expected", program=True)}
@@ -359,5 +361,5 @@ def sharing_counts(injector: Injector) -> dict[str, int]:
         "claims were changed in place": len(claims),
         "assignments moved or resized a job on shared cores": sum(bool(event["before"]) for event in shared),
         "attempts began on shared cores": sum(not event["before"] for event in shared),
-        "holders lost a core in mid-block": len(_cores_taken(injector)),
+        "holders lost a core in mid-block": len(_cores_taken(injector, since)),
     } | {f"faults of the kind {what}": injector.injected[what] for what in AIMED_AT_SHARING}

@@ -180,12 +180,21 @@ class Storm:
     def _on_handoffs(self, tally: HandoffTally, draw: random.Random) -> None:
         """On a busy host handoffs are fewer and harder to hit, while the faults that come by the clock go on."""
         what, for_s = draw.choice(["kill_worker", "pause_worker"]), draw.choice([0.3, 2.0, 6.0])
-        if self._over.wait(1.0) or tally.share() >= IN_HANDOFF:
+        if self._over.wait(1.0):
             return
+        is_behind, is_half_over = tally.share() < IN_HANDOFF, self._injector.injected.total() > self._enough / 2
         with self._skip_if_down():
-            found = self._await_line([job.id for job in self._client.jobs(["running"])], '{"e":"prepare"', draw)
-            if found and self._injector.local_worker(what, *found, for_s):
-                self._besides.append(what)
+            if is_half_over and tally.kinds_inside.isdisjoint(ON_CONTROLLERS):
+                with self._controllers:
+                    leader = self._cluster.leader(0.0)
+                    if found := self._await_handoff(draw):
+                        self._besides.append("pause_controller")
+                        self._injector.service("pause_controller", leader, for_s, found[0])
+            elif is_behind and (found := self._await_handoff(draw)):
+                self._besides += [what] * self._injector.local_worker(what, *found, for_s)
+
+    def _await_handoff(self, draw: random.Random) -> tuple[str, TaskView] | None:
+        return self._await_line([job.id for job in self._client.jobs(["running"])], '{"e":"prepare"', draw)
 
     def _await_line(self, jobs: Collection[str], text: str, draw: random.Random) -> tuple[str, TaskView] | None:
         """Returns a job and one of its members, as soon as its coordinator records `text`."""

@@ -18,6 +18,7 @@ class HandoffTally:
     def __init__(self, injector: Injector, apart: Collection[str]) -> None:
         self._injector, self._apart = injector, apart
         self._is_inside: dict[float, bool] = {}  # by the time of the fault
+        self.kinds_inside: set[str] = set()  # as of the last call of `share`
 
     def share(self) -> float:
         faults = [one for one in self._injector.recorded("injector", "fault") if one["what"] not in self._apart]
@@ -27,6 +28,7 @@ class HandoffTally:
             recent = [path.read_bytes() for path in files if path.stat().st_mtime > fault["at"] - SETTLED_S]
             histories = [msgspec.json.Decoder().decode_lines(text.rpartition(b"\n")[0]) for text in recent]
             self._is_inside[fault["at"]] = any(is_inside(fault, lines) for lines in histories)
+            self.kinds_inside |= {fault["what"]} if self._is_inside[fault["at"]] else set()
         return sum(self._is_inside.values()) / len(settled) if settled else 1.0
 
 

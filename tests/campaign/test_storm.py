@@ -48,10 +48,19 @@ def idle_storm(kind):
 @pytest.mark.parametrize(("share", "added"), [(0.5, 1), (0.6, 0)])
 def test_faults_are_added_besides_the_others_while_too_few_have_struck_in_mid_handoff(share, added):
     storm, injector = idle_storm(Storm)
-    injector.cluster.client().jobs.return_value = []
-    storm._await_line = lambda *_: ("job", mock.sentinel.task)
+    injector.local_worker.return_value = True
+    storm._await_handoff = lambda _: ("job", mock.sentinel.task)
     storm._on_handoffs(SimpleNamespace(share=lambda: share), random.Random(0))
     assert injector.local_worker.call_count == len(storm._besides) == added
+
+
+@pytest.mark.parametrize(("inside", "added"), [({"kill_worker"}, 1), ({"kill_controller"}, 0)])
+def test_the_leader_is_paused_in_a_handoff_if_half_way_none_has_been_struck_in_one(inside, added):
+    storm, injector = idle_storm(Storm)
+    injector.injected["kill_worker"] = 1
+    storm._await_handoff = lambda _: ("job", mock.sentinel.task)
+    storm._on_handoffs(SimpleNamespace(share=lambda: 0.6, kinds_inside=inside), random.Random(0))
+    assert injector.service.call_count == len(storm._besides) == added
 
 
 @pytest.mark.parametrize(
