@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** Each rank holds the folder open from `MPI_File_open` on, and finds the counter there. A rank that reaches the file through another folder than rank 0 does still goes by rank 0's path.
 
-**Cost.** One descriptor and one barrier for each open file, which was not measured. A rank that keeps such a file open after its folder has been deleted is not saved meanwhile.
+**Cost.** One descriptor and one barrier for each open file, which was not measured.
 
-**Test.** `test_a_shared_pointer_follows_its_file_when_the_folder_is_renamed`.
+At first a rank could not be saved once that folder had been deleted, as the same tester found. Now an image can hold a deleted folder's `O_PATH` descriptor. Earlier releases would restore that as an empty file.
+
+**Test.** `test_a_shared_pointer_follows_its_file_when_the_folder_is_renamed` and `test_a_rank_moves_while_it_holds_the_path_of_a_deleted_folder`.

@@ -1,5 +1,8 @@
 """Limits of a rank that the design admits."""
 
+import os
+import signal
+import sys
 import tempfile
 from contextlib import suppress
 from pathlib import Path
@@ -131,3 +134,26 @@ def test_a_rank_runs_a_program_that_its_user_may_not_read():
 @known("the tracer does not stop at a seek")
 async def test_a_write_may_race_with_a_seek_of_its_descriptor():
     expect(not (error := (await ending_of_a_race()).error), str(error))
+
+
+@known("SIGKILL does not show its sender")
+async def test_a_helper_may_end_itself_by_a_timer():
+    code = """import ctypes, os, signal, struct
+libc, timer = ctypes.CDLL(None), ctypes.c_void_p()
+if not os.fork():
+    libc.timer_create(1, struct.pack("qi52x", 0, signal.SIGKILL), ctypes.byref(timer))
+    libc.timer_settime(timer, 0, struct.pack("4q", 0, 0, 0, 1), None), signal.pause()
+os.wait()
+"""
+    async with Run(sys.executable, "-c", code) as rank:
+        await rank.finish()
+        expect(rank.rank.outside_kill is None, "it passes for a kill from outside")
+
+
+@known("the tracer follows the senders of five signals")
+async def test_sigusr2_from_outside_counts_as_a_kill():
+    async with Run("/bin/sh", "-c", "echo ready; exec sleep 1000") as rank:
+        await rank.until_printed()
+        os.kill(rank.rank.pid, signal.SIGUSR2)
+        await rank.rank.ended
+        expect(rank.rank.outside_kill, "it passes for the rank's own")

@@ -366,6 +366,21 @@ while time.process_time() < 0.31: pass
         assert await run.finish() == "True 0 True True"
 
 
+@pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
+async def test_a_rank_moves_while_it_holds_the_path_of_a_deleted_folder(mode):
+    before = "os.mkdir('stage'); held = os.open('stage', os.O_PATH); os.rmdir('stage')"
+    before += "; open('f', 'w').close(), os.open('f', os.O_PATH), os.remove('f')"
+    after = """
+try: os.open("new", os.O_CREAT, dir_fd=held)
+except FileNotFoundError: print(os.fstat(held).st_mode >> 12)
+"""
+    async with Run(sys.executable, "-c", PROGRAM.format(before=before, after=after), mode=mode) as run:
+        await run.until_printed()
+        await run.move()
+        await run.move()
+        assert await run.finish() == "4"
+
+
 async def test_only_one_save_waits_for_a_file_in_proc_that_stays_open(monkeypatch):
     monkeypatch.setattr(tracer, "FREEZE_WITHIN_S", 1000)
     async with Run(sys.executable, "-c", PROGRAM.format(before="kept = open('/proc/self/statm')", after="")) as run:

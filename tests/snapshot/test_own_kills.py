@@ -7,6 +7,7 @@ import sys
 import pytest
 
 from ebbtide.snapshot.setup import Mode
+from ebbtide.snapshot.tracer import Tracer
 from tests.snapshot.rig import Run
 
 pytestmark = pytest.mark.parametrize("mode", [Mode.NAMESPACES, Mode.PLAIN])
@@ -56,7 +57,7 @@ signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 if helper := os.fork():
     {send}
     print(helper, "ready", flush=True)
-    os.wait(), os._exit(0)
+    print(os.wait()[1], flush=True), os._exit(0)
 while not os.path.exists(os.environ["GATE"]): time.sleep(0.02)
 signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
 """
@@ -68,7 +69,7 @@ def signal_the_helper(run):
 
 
 @pytest.mark.parametrize("is_own", [True, False])
-async def test_a_blocked_signal_is_the_ranks_own_after_a_move_if_it_was_before(is_own, mode):
+async def test_a_blocked_signal_is_saved_only_if_it_is_the_ranks_own_and_then_stays_so(is_own, mode):
     code = PENDING.format(send="os.kill(helper, signal.SIGTERM)" * is_own)
     async with Run(sys.executable, "-c", PRELUDE + code, mode=mode) as run:
         await run.until_printed()
@@ -76,8 +77,8 @@ async def test_a_blocked_signal_is_the_ranks_own_after_a_move_if_it_was_before(i
             signal_the_helper(run)
         await run.move()
         await run.move()
-        await run.finish()
-        assert run.rank.outside_kill == (None if is_own else -signal.SIGTERM)
+        assert int((await run.finish()).split()[-1]) == signal.SIGTERM * is_own
+        assert run.rank.outside_kill is None
 
 
 async def test_a_kill_from_outside_during_a_save_is_not_saved(mode):
@@ -89,3 +90,16 @@ async def test_a_kill_from_outside_during_a_save_is_not_saved(mode):
         await run.move()
         await run.finish()
         assert run.rank.outside_kill is None
+
+
+async def test_a_kill_of_a_helper_that_the_tracer_has_yet_to_meet_is_from_outside(mode, monkeypatch):
+    def adopt(tracer, tid):
+        os.kill(tid, signal.SIGKILL)
+        raise ProcessLookupError
+
+    code = 'print("ready", flush=True)\nwhile not os.path.exists(os.environ["GATE"]): time.sleep(0.02)\n'
+    async with Run(sys.executable, "-c", PRELUDE + code + "os.fork() and os.wait()", mode=mode) as run:
+        await run.until_printed()
+        monkeypatch.setattr(Tracer, "_adopt", adopt)
+        await run.finish()
+        assert run.rank.outside_kill == -signal.SIGKILL

@@ -20,7 +20,6 @@ from ebbtide.snapshot import (
     interrupted,
     limits,
     map_origins,
-    own_kills,
     pages,
     plain_ids,
     procfs,
@@ -338,15 +337,12 @@ class Capture:
                 break
         else:
             raise Unsavable("signals keep arriving", Refusal.BUSY)
+        is_foreign, process.has_only_own_signals = self._tree.own_kills.is_foreign, True
         receivers: list[Process | Thread] = [process, *process.threads]
         for receiver, signals in zip(receivers, before, strict=True):
-            kept = [info for info in signals if not timers.is_sent_again(info, process.timers)]
-            takers = [receiver] if isinstance(receiver, Thread) else process.threads
-            for info in kept[:]:
-                if not self._tree.own_kills.is_foreign(leader.pid, info, has_namespace=not self._tree.plain):
-                    process.own_signals += [info[0]] * (own_kills.ENDING_MASK >> info[0] - 1 & 1)
-                elif not all(int.from_bytes(thread.mask, "little") >> info[0] - 1 & 1 for thread in takers):
-                    kept.remove(info)  # it has come during the freeze, and would end every restore of this image
+            # A kill from outside would end every restore of this image.
+            own = (info for info in signals if not is_foreign(leader.pid, info, has_namespace=not self._tree.plain))
+            kept = (info for info in own if not timers.is_sent_again(info, process.timers))
             receiver.pending_signals = [plain_ids.with_sender(info, self._tree.inner_id) for info in kept]
 
     def _memory(self, pid: int, process: Process) -> None:

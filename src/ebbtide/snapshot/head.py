@@ -70,6 +70,7 @@ class NamelessFile(Struct):
     attributes: tuple[int, int] | None = None  # its mode and its time in nanoseconds, if it is open
     may_be_sealed: bool = False
     label: str = ""  # if it is one of the `proc_copies`
+    is_folder: bool = False
 
 
 class HomeEntry(Struct, array_like=True):
@@ -269,7 +270,7 @@ class Process(Struct, kw_only=True):
     start_ticks: int = 0  # see `start_times`
     counts: Counts = Counts()
     children_counts: Counts = Counts()
-    own_signals: list[int] = []  # those of its and its threads' pending ones that are not from outside; see `own_kills`
+    has_only_own_signals: bool = False  # an older image may have a pending kill from outside
 
 
 class Head(Struct, kw_only=True):

@@ -149,6 +149,12 @@ class OwnKills:
         self._inits.pop(pid, None)
         self._under_way = {sender: call for sender, call in self._under_way.items() if sender.pid != pid}
 
+    def on_stillbirth(self, parent: int) -> bool:
+        """A new process has died before it ran. Returns whether from outside: an own kill would end its parent too."""
+        if is_foreign := not self._is_expected(parent, signal.SIGKILL):
+            self._is_signalled, self.outside_kill = True, self.outside_kill or -signal.SIGKILL
+        return is_foreign
+
     def _is_expected(self, pid: int, number: int) -> bool:
         """The kernel also sends it for the end of a parent thread or a namespace. An ending task has no `exe`."""
         wanted, parents = self._death_signals.get(pid, (0, []))

@@ -202,6 +202,9 @@ class OpenFiles:
         return descriptor
 
     def _make_nameless(self, nameless: NamelessFile, contents: memoryview) -> int:
+        if nameless.is_folder:
+            with tempfile.TemporaryDirectory(dir=self._tree.view.home) as folder:
+                return self._keep(os.open(folder, os.O_PATH))
         file = self._stack.enter_context(os.fdopen(self._open_nameless(nameless), "r+b"))
         pages.write_file(file, nameless.parts, nameless.size, contents)
         if nameless.inode:
@@ -268,7 +271,7 @@ class OpenFiles:
                 return syscall("timerfd_create", clock, os.O_CLOEXEC)
             case SignalFd(mask):
                 return syscall("signalfd4", -1, struct.pack("Q", mask), 8, os.O_CLOEXEC)
-        return os.open(f"/proc/self/fd/{parts[_whole(file)]}", file.flags & os.O_ACCMODE)
+        return os.open(f"/proc/self/fd/{parts[_whole(file)]}", file.flags & (os.O_ACCMODE | os.O_PATH))
 
 
 def _whole(file: OpenFile) -> Hashable:
@@ -290,7 +293,7 @@ def _set_state(made: int, file: OpenFile) -> None:
         case RegularFile(source, position):
             if position:
                 os.lseek(made, position, os.SEEK_SET)
-            if isinstance(source, Named):  # it was opened with its flags
+            if isinstance(source, Named) or file.flags & os.O_PATH:  # it was opened with its flags
                 return None
         case EventFd(count):
             os.write(made, struct.pack("Q", count))

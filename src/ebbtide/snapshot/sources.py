@@ -63,6 +63,9 @@ class Sources:
             named = self._named(path, writes)
             self._head.inodes[named.path] = self._tree.identities.known(inode)
             return named
+        if stat.S_ISDIR(status.st_mode) and flags & os.O_PATH:  # as the message library holds one for MPI-IO
+            self._head.nameless.append(NamelessFile(is_folder=True))
+            return Nameless(len(self._head.nameless) - 1)
         if stat.S_ISDIR(status.st_mode):
             raise Unsavable(name, Refusal.DELETED_FOLDER)
         source = self._without_name(name, inode, writes, status)

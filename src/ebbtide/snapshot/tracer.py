@@ -50,6 +50,7 @@ class Tracer:
         self.gone: Future[None] = promise()
         self._orders: deque[tuple[Callable[[], Any], Future[Any]]] = deque()
         self._freezing, self._reading_until = False, 0.0
+        self._adopted: set[int] = set()  # whose parents have yet to tell of them
         threading.Thread(target=self._run, args=[begin], name=f"tracer-{tree.setup.number}", daemon=True).start()
 
     def pids(self) -> list[int]:
@@ -232,6 +233,7 @@ class Tracer:
         if not is_usual_clone(options.flags, options.exit_signal):
             task.refusal = task.refusal or ("", Refusal.CLONE_FLAGS)
         tree.add(task, tree.give_next_id(tid) if tree.translates_ids else procfs.inner_id(status))
+        self._adopted.add(tid)
         if parent:
             parent.process.earlier_of_ended.pop(task.id, None)
         if task.pid == tid:
@@ -307,6 +309,10 @@ class Tracer:
             with suppress(FileNotFoundError, ProcessLookupError):  # it may have ended, and even have been waited for
                 if int(Task(tid, tree.stops).status()["TracerPid"]):
                     self._handle(tid, tree.stops.next_of(tid))
+        is_stillborn = tid not in self._adopted and not parent.clone_options().flags & Clone.THREAD
+        self._adopted.discard(tid)
+        if is_stillborn and not (tree.killed or self.ended.done()) and tree.own_kills.on_stillbirth(parent.pid):
+            self._on_process_end(tid, -signal.SIGKILL)
         if tree.translates_ids:
             if tid not in tree.inner_ids:  # it was killed before it ran
                 tree.give_next_id(tid)
