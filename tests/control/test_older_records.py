@@ -15,7 +15,6 @@ from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import SUBMISSION, serving
-from tests.control.world import World
 
 
 @pytest.mark.parametrize("restored", [["records"], ["blobs"], ["records", "blobs"]])
@@ -93,19 +92,15 @@ def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
     assert marks.copied_at(DirectorySpec(str(tmp_path / "copy")), "test") > made_at
 
 
-async def test_a_job_that_has_completed_since_their_backup_does_not_run_again(tmp_path):
+async def test_no_job_starts_under_them(tmp_path):
+    """It may have completed since, or have later checkpoints, which a new attempt would delete."""
     async with serving(tmp_path) as rig:
-        blobs, job = open_blobs(rig.leader.blobs), (await rig.running())["id"]
         await rig.stop(rig.leader.name)
-        marks.note_term(blobs, "test", 100, [])
-        folder = next(key for key in blobs.keys("jobs/") if job in key).split("/")[1]
-        world = World()
-        world.coordinator(done := world.start()).ends_at = 3
-        world.until(lambda: done not in world.core.jobs, 60)
-        document = next(data for key, data in world.blobs.objects.items() if "/ended-" in key)
-        blobs.put(f"jobs/{folder}/ended-100-1", [document])
+        marks.mark_regardless(rig.leader.blobs, "test")
+        marks.note_term(open_blobs(rig.leader.blobs), "test", 100, [])
         await rig.start(rig.leader, leading=True)
-        await rig.job(lambda status: not status["workers"] and "does not run again" in status["reason"])
+        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+        await rig.job(lambda status: not status["workers"] and "of different times" in status["reason"])
 
 
 async def test_records_from_earlier_in_the_same_leader_term_are_warned_of(tmp_path, monkeypatch):
@@ -156,15 +151,16 @@ async def test_no_job_starts_in_the_folder_that_a_missing_mount_shows(is_new_cop
                 await asyncio.sleep(0.02)
         await rig.ok("POST", "/v1/jobs", SUBMISSION)
         if not is_new_copy:
-            await rig.job(lambda status: "not older than the records" in status["reason"])
+            await rig.job(lambda status: "of different times" in status["reason"])
             await restart(lambda: store.rename(under) and disk.rename(store))
         await rig.job(lambda status: status["state"] == "running")
 
 
-def test_a_job_gets_no_workers_while_the_store_is_older(world):
-    world.core.set_store_older(True)
-    job = world.submit()
+@pytest.mark.parametrize("has_begun", [False, True])
+def test_a_job_gets_no_workers_while_the_stores_differ_in_age(world, has_begun):
+    job = world.start() if has_begun else world.submit()
+    world.core.set_stores_differ(world.now, True)
     world.run(100)
     assert not world.tasks(job)
-    world.core.set_store_older(False)
+    world.core.set_stores_differ(world.now, False)
     world.until(lambda: world.status(job).state == "running", 100)

@@ -105,11 +105,6 @@ class Catalogue:
         later = {job.entry.key for job in self._readable({*map(original, copies)}) if _progress(job) > progress}
         return [key for key in copies if original(key) not in later]
 
-    def has_completed(self, full_id: str) -> bool:
-        """Whether the job's own objects say so."""
-        keys = {original(key) for key in self._blobs.keys(f"jobs/{full_id}/") if is_stored_job(key)}
-        return any(_progress(job)[0] for job in self._readable(keys))
-
     def with_old_log(self, job: StoredJob) -> StoredJob:
         """Takes in the job's `unread_log`, if the store has that by now."""
         if job.unread_log is None or job.unread_log not in self._blobs.keys(f"jobs/{job.entry.full_id}/"):

@@ -305,17 +305,13 @@ class Controller:
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)
 
-    def set_store_older(self, is_older: bool) -> None:
-        """No job starts in a store that has gone back, since it would save where the right one will hide that."""
-        if is_older != self._context.store.is_older:
-            self._context.store.is_older = is_older
+    def set_stores_differ(self, now: float, differ: bool) -> None:
+        """While either store is older than the other, no job starts: it could repeat, hide or delete later work."""
+        if differ != self._context.store.differs:
+            self._context.store.differs = differ
             self.planner.request_pass()
-
-    def found_completed(self, now: float, job: Job) -> None:
-        """The records are older than the store, in which this job has completed. It must not run again."""
-        job.restarts.has_completed = True
-        if job.has_tasks:
-            job.attempt.mark_broken(Broken("the checkpoint store shows that it has completed"))
+        for job in [job for job in self.active.values() if differ and job.has_tasks and not job.is_attempt_inherited]:
+            job.attempt.mark_broken(Broken("the records and the checkpoint store are of different times"))
             self.follow_up(now, job)
 
     @property

@@ -44,7 +44,6 @@ class Restarts(Struct):
     retry_at: float = 0.0  # the back-off: the job asks for no machines until then
     awaits_code: bool = False  # which the store lacks. Under a new leader, one more attempt finds that out
     awaits_checkpoint: bool = False  # likewise
-    has_completed: bool = False  # see `Controller.found_completed`
     former_slots: dict[str, int] = field(default_factory=dict)  # where the last attempt's workers were, by machine
     suspects: Suspects = field(default_factory=Suspects)
     left_for_store: int = 0  # machines that it has left since it last saved, because they could not reach the store
@@ -55,7 +54,7 @@ class Store(Struct):
 
     arrived_at: float = 0.0  # see `Controller.store_arrived`
     copied_at: float = 0.0  # the same, or earlier if its files have only been given other attributes since
-    is_older: bool = False  # see `Controller.set_store_older`
+    differs: bool = False  # from the records in age: see `Controller.set_stores_differ`
     has_twin: bool = False  # it may be a copy of a folder which some hosts still have in its place
 
 

@@ -114,13 +114,11 @@ def obstacle(job: Job) -> str | None:
     record, tasks, sizing = job.record, job.tasks, job.sizing
     if stopped := _stop_reason(job) or job.room.wait:
         return stopped
-    if job.restarts.has_completed:
-        return "it does not run again: it has completed, by a checkpoint store that is newer than the records"
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
-    if job.context.store.is_older and not job.has_tasks:
-        return "it waits for a checkpoint store that is not older than the records"
+    if job.context.store.differs and not job.has_tasks:
+        return "it waits, since the records and the checkpoint store are of different times"
     if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.restarts.awaits_checkpoint:

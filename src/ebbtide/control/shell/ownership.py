@@ -44,7 +44,7 @@ _DISPENSABLE: dict[str, type[stored.Record]] = {
 _WAY_OUT = "Restore it, or see `ebbtide serve --help` for --accept-loss"
 _OLDER_STORE = f"the checkpoint store is older than the records, so no job starts. Is its disk mounted? {_WAY_OUT}"
 _OUTDATED = (
-    "the records are older than the checkpoint store, so later jobs and results are not shown. Restore both stores "
+    "the records are older than the checkpoint store, so no job starts, and later results are not shown. Restore both "
     "from one backup; or, to get those back, move the records away and see `ebbtide serve --help` for --accept-loss"
 )
 
@@ -100,7 +100,8 @@ class Ownership:
                 self._health.warn("mark", None)
                 marked_at = copied_at = await asyncio.to_thread(marks.marked_at, self._blobs, name)
                 is_accepted = is_outdated is None and not knows_its_jobs
-                core.set_store_older(is_older := await self._is_older(marked_at, is_accepted))
+                is_older = await self._is_older(marked_at, is_accepted)
+                await apply(partial(core.set_stores_differ, differ=is_older or bool(is_outdated)))
                 self._health.warn("older", _OLDER_STORE if is_older else None)
                 if is_older:
                     core.store_arrived(math.inf, has_twin)
@@ -114,13 +115,8 @@ class Ownership:
                         self._owner = structs.replace(self._owner, first_folder=folder)
                     has_twin = folder != self._owner.first_folder
                 if is_outdated is None:
-                    is_current = await self._count_term(leadership, regardless=not knows_its_jobs)
-                    for job in [] if is_current else list(core.jobs.values()):
-                        if not job.work.is_final and await asyncio.to_thread(
-                            Catalogue(self._blobs).has_completed, job.full_id
-                        ):
-                            await apply(partial(core.found_completed, job=job))
-                    is_outdated = not is_current
+                    is_outdated = not await self._count_term(leadership, regardless=not knows_its_jobs)
+                    await apply(partial(core.set_stores_differ, differ=is_outdated))
                     self._health.warn("age", _OUTDATED if is_outdated else None)
                 elif not is_outdated and (progress := _progress(core)) != counted:  # a term can last for months
                     await self._count_term(leadership, regardless=True)

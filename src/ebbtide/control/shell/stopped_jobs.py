@@ -34,7 +34,7 @@ class StoppedJobs:
     async def store(self, with_ended: bool) -> None:
         jobs = [job for job in self._core.jobs.values() if job.is_stopped and (with_ended or not job.ended)]
         self._stored = {job.full_id: self._stored.get(job.full_id) for job in jobs}
-        due = [job for job in jobs if self._stored[job.full_id] != _version(job) and not job.restarts.has_completed]
+        due = [job for job in jobs if self._stored[job.full_id] != _version(job) and not job.context.store.differs]
         for start in range(0, len(due), _AT_ONCE):
             await asyncio.gather(*map(self._store, due[start : start + _AT_ONCE]))
 

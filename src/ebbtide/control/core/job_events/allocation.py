@@ -79,8 +79,8 @@ def demand(job: Job, now: float) -> Demand | None:
         demand.arithmetic = record.arithmetic
     if stage is not Stage.RUNNING:  # its workers must all be alike, since they may import a library at any time
         demand.unused_libraries = job.work.unused_libraries
-    awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint or job.restarts.has_completed
-    awaits_store |= job.context.store.is_older and not job.has_tasks
+    awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint
+    awaits_store |= job.context.store.differs and not job.has_tasks
     return demand.backing_off() if now < job.restarts.retry_at or awaits_store else demand
 
 
