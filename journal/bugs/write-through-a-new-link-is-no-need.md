@@ -11,7 +11,7 @@ The same happened with a file that was shipped with two names, and the other way
 **Fix.** A write, a change of attributes and a lock are noted under every name that the file has in the rank's tree (`directory/hard_links.py`), and a program announces each of those names.
 A rank that has made a link needs every other rank's writes to the first name, until it removes one of the two.
 
-**Cost.** Noting a write in private mode took 35 to 38 µs of processor time against 26 to 32 in a Python job, and 39 to 50 against 35 to 39 in a program (three runs each, without the tracer, on a busy host).
+**Cost.** Noting a write in private mode took 35 to 38 µs of processor time against 26 to 32 in a Python job, and 39 to 50 against 35 to 39 in a program (three runs each, without the tracer, on a busy host). The program's figure includes [a change that was taken back](programs-common-scratch-name-is-a-need.md).
 A rank lists its whole tree once on each worker, if it uses a file that has several names.
 A rename by another rank over the first name counts as a write, though it would leave the link as it is. Such a job goes on in shared mode, or with no shared folder stops by name.
 

@@ -620,3 +620,16 @@ def test_a_folder_that_another_job_makes_just_then_and_removes_again_is_not_stal
     job.restart()
     job.ranks[0].mkdir(results)
     job.ranks[0].write(results / "own", b"own")
+
+
+@pytest.mark.parametrize("is_stale", [False, True])
+def test_the_users_own_copy_stays_though_it_has_the_name_and_bytes_of_an_offered_one(tmp_path, home, is_stale):
+    (job := Job(tmp_path)).ranks[0].write(data := home / "data", b"saved")
+    job.save()
+    shutil.copy2(data, home / "data.job")
+    if is_stale:
+        job.ranks[0].write(data, b"later")
+        data.write_bytes(b"a stranger's")
+    job.restart()
+    job.ranks[0].write(data, b"later")
+    assert (home / "data.job").read_bytes() == b"saved"

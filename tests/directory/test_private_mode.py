@@ -560,29 +560,11 @@ def test_links_are_no_need_once_they_are_parted_or_while_nobody_writes(job, how)
     assert job.clash() is None
 
 
-@pytest.mark.parametrize("flags", [ANEW, ANEW & ~os.O_WRONLY | os.O_RDWR])
-@pytest.mark.parametrize("is_removed", [False, True])
-def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path, flags, is_removed):
-    job = Job(tmp_path, "private", has_steps=False)
-    for rank, calls in [*job.ranks.items()] * 10:
-        calls.write("scratch", b"%d" % rank, flags)
-        calls.read("scratch")
-        is_removed and calls.remove("scratch")
-    assert job.clash() is None
-
-
-@pytest.mark.parametrize("meanwhile", ["a message", "waiting", "a restore"])
-def test_a_program_needs_the_others_version_of_its_scratch_file_if_it_may_expect_that(tmp_path, meanwhile):
+def test_a_program_needs_a_file_that_another_rank_has_written_anew_after_it_though_no_message_has_come(tmp_path):
     job = Job(tmp_path, "private", has_steps=False)
     for calls in job.ranks.values():
-        calls.write("turn", b"mine")
-    if meanwhile == "a message":
-        job.ranks[0].files.count_received = lambda: 1
-    elif meanwhile == "a restore":
-        go_on(job, "restored")
-    for _ in range(20 if meanwhile == "waiting" else 1):
-        job.ranks[0].read("turn")
-    assert "turn" in find_clash((worker.uses() for worker in job.workers), in_mid_step=meanwhile == "waiting").cause
+        calls.write("turn", b"%d" % calls.files.rank)
+    assert job.ranks[0].read("turn") == b"2" or job.clash()
 
 
 @pytest.mark.parametrize("use", ["exists", "list", "write"])

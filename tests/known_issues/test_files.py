@@ -159,3 +159,14 @@ def test_a_rollback_leaves_an_empty_folder_that_another_job_is_about_to_use(tmp_
     results.mkdir(exist_ok=True)
     job.restart()
     (results / "other").touch()
+
+
+@known("only the store's note shows that the copy is not the user's own")
+def test_an_offered_copy_goes_though_the_store_has_no_note_of_it(tmp_path):
+    (data := tmp_path / "data").write_bytes(b"old")
+    (job := Job(tmp_path)).ranks[0].write(data, b"new")
+    data.write_bytes(b"a stranger's")
+    job.restart()
+    job.store.blobs.delete(job.store.blobs.keys("jobs/job/offered/"))
+    job.ranks[0].write(data, b"new")
+    assert "data.job" not in job.ranks[0].list(tmp_path)

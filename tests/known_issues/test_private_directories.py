@@ -20,3 +20,12 @@ def test_a_folder_has_the_same_time_for_every_rank(job):
     os.utime(job.ranks[0].cwd, (1, 1))  # as if its `mkdir` had come at another time than the others' start
     assert all(calls.exists(".") for calls in job.ranks.values())
     assert len({os.stat(calls.cwd).st_mtime for calls in job.ranks.values()}) == 1 or job.clash()
+
+
+@pytest.mark.xfail(reason="a program's ranks may take turns with no message", strict=True, raises=AssertionError)
+def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path):
+    job = Job(tmp_path, "private", has_steps=False)
+    for rank, calls in job.ranks.items():
+        calls.write("scratch", b"%d" % rank)
+        calls.read("scratch")
+    assert job.clash() is None

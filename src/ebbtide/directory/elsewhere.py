@@ -134,7 +134,8 @@ class Elsewhere:
                 continue
             self._mark_stale(record.was(), is_plain=not (record.has("linked") or path in self._undoing.unsafe))
             with suppress(OSError):  # the record stays, and so does the store's copy of a removed file
-                if not record.has("renamed") and (copy := record.offer(plain_id(self._notices.job))):
+                job = plain_id(self._notices.job)
+                if not record.has("renamed") and (copy := record.offer(job, self._notices.note_copy)):
                     self._tell_of_copy(path, copy)
 
     def _cede(self, wanted: Entry) -> bool:
@@ -218,7 +219,7 @@ class Elsewhere:
         for path in (path for path in linked.keys() - self.stale.keys() if state_of(path).inode in spoiled):
             self._mark_stale(Entry(path), is_plain=False)
         for state in (state for state in states if state.path not in self.stale):  # or the job would list the copy
-            take_back(plain_id(self._notices.job), state, contents_of(state.path))
+            take_back(plain_id(self._notices.job), state, contents_of(state.path), self._notices.has_made)
         changed = [state for state in saved if not state.is_only_held]
         apart = {state.path for state in noticed if not self._undoing.has_seen_the_last_of(state.path)}
         self._keep_listing({state.path: self._began_from[1] for state in changed if state.mode})
@@ -241,7 +242,9 @@ class Elsewhere:
                 make_file(place.path, place, removed.access, contents, maker)
             else:
                 job = plain_id(self._notices.job)
-                self._tell_of_copy(entry.path, put_beside(job, entry, removed.access, contents, maker))
+                self._tell_of_copy(
+                    entry.path, put_beside(job, entry, removed.access, contents, self._notices.note_copy, maker)
+                )
         except OSError as error:
             raise CannotKeepFiles(
                 f"{os.fsdecode(entry.path)!r}, which the job removed after its last save, cannot be put back: {error}. "
@@ -294,7 +297,7 @@ class Elsewhere:
         self._renewed.add(path)
         for record in (Record(was.parents[1], path) for was in self._older_records(path, "/was")):
             with suppress(FileNotFoundError):  # another worker has retired it
-                take_back(plain_id(self._notices.job), record.was(), record.old_pieces())
+                take_back(plain_id(self._notices.job), record.was(), record.old_pieces(), self._notices.has_made)
 
     def _add_to_list(self, path: bytes) -> None:
         if path not in self._listed:

@@ -1,6 +1,7 @@
 """What the checkpoint store knows of a job's changes outside its directory.
 
     jobs/<id>/elsewhere/         each file's state before a worker changed it; see `store/notices.py`
+    jobs/<id>/offered/           an object for each old version that a worker has put beside a file
     jobs/<id>/removed/           see `store/removed_files.py`
     jobs/<id>/begun/<attempt>    says that all earlier attempts are over; from a worker, or the controller
     jobs/<id>/begun/stopped/<attempt>    the same, for a job that has stopped before that attempt
@@ -124,6 +125,19 @@ class Notices:
                 self._removed[nonce] = interval, state.path
 
         _insist(upload)
+
+    def note_copy(self, path: bytes) -> None:
+        with suppress(BlobsError):  # the copy then stays
+            self._blobs.put(self._key_of_copy(path), [b"offered"])
+
+    def has_made(self, path: bytes) -> bool:
+        """Whether this very file is a copy of the job's, which nothing has changed."""
+        with suppress(BlobsError):
+            return holds(self._blobs, self._key_of_copy(path))
+        return False
+
+    def _key_of_copy(self, path: bytes) -> str:
+        return f"jobs/{self.job}/offered/{(status := os.lstat(path)).st_ino}-{status.st_ctime_ns}"
 
     def removed_here(self, interval: int) -> list[str]:
         """The paths that this worker has kept from that interval on."""

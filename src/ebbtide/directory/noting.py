@@ -36,7 +36,6 @@ class _Recent:
     needs_other: bool = False  # before that, it depended on what was there
     is_updating: bool = False  # it did so by a descriptor that reads too, and may still be open
     has_written: bool = False
-    looks: int = 0  # how often it has looked at the file since it wrote it anew
     written: bytes | None = None  # all of a small scratch file, if it has been written from start to end
     is_hdf5: bool = False  # HDF5 has written it anew, so no read, hole or lock is meant for another rank
 
@@ -51,8 +50,6 @@ class Noter:
         self._received = self._received_before_step = 0
         self._received_unasked: int | None = None  # before the job's own code began in this iteration
         self._recent: dict[str, _Recent] = {}
-        self._own: dict[str, _Recent] = {}  # a program's files that it has written anew since its last message
-        self._own_since = 0  # the count of its messages then
         self._looks = Counter[str]()  # in this iteration
         self._made_for_want: set[str] = set()
         self._locks: set[bytes] = set()  # the exclusive ones that it has taken in this iteration
@@ -78,7 +75,7 @@ class Noter:
         self.iteration, self._count_received = max(iteration, self.iteration), count_received
         self._received = self._received_before_step = count_received() if count_received else 0
         self._received_unasked = None if iteration == CONSTRUCTING else self._received
-        self._recent, self._own = {}, {}
+        self._recent.clear()
         self._looks.clear()
         self._patterns.clear()
         self._locks.clear()
@@ -108,7 +105,6 @@ class Noter:
             elif use in ("read", "listed", "matched") and is_a_look:
                 self._count_look(path)
             elif use == "wrote":
-                self.uses.of("cleared").pop(name, None)
                 self.uses.stamps[name] = self.uses.stamps.get(name, (0, 0))[0], self.stamp()
                 if path in self._recent:
                     self._recent[path].has_written = True
@@ -172,9 +168,7 @@ class Noter:
         """
         return self.iteration >= 0 or not self._count_received or received != self._received_unasked
 
-    def before(self, event: FileEvent, count_received: Callable[[], int]) -> None:
-        if not self._count_received:
-            self._keep_own(count_received())
+    def before(self, event: FileEvent) -> None:
         if (received := self._count_received() if self._count_received else self._received + 1) != self._received:
             self._received = received
             self.note_set_up()
@@ -249,15 +243,6 @@ class Noter:
                 self._rename(old, new)
                 self._entered.clear()
 
-    def _keep_own(self, received: int) -> None:
-        """A program's calls are each judged alone, except on a scratch file. A rank that polls one is waiting."""
-        for path, recent in self._recent.items():
-            self._own.pop(path, None)
-            if recent.is_own and recent.looks < POLLING_LOOKS:
-                self._own[path] = recent
-        if received != self._own_since:
-            self._own, self._own_since = {}, received
-
     def _open(self, path: str, flags: int, restored: bool) -> None:
         reads = flags & os.O_ACCMODE != os.O_WRONLY
         if restored:
@@ -268,7 +253,7 @@ class Noter:
         if creates and flags & os.O_TRUNC:
             if not recent.needs_other:
                 self._take_back("read", path)
-            recent.is_own, recent.is_updating, recent.looks = True, reads and not recent.is_hdf5, 0
+            recent.is_own, recent.is_updating = True, reads and not recent.is_hdf5
             self._note_scratch(path)
             self._note_anew(path)
             if recent.is_updating:
@@ -298,10 +283,8 @@ class Noter:
                 first, last = recent.earlier["read"] or (self.iteration - 1, self.iteration - 1)
                 recent.earlier["read"] = first, max(last, self.iteration - 1)
             self.note("read", path)
-        else:
-            recent.looks += 1
-            if opened:
-                self._note_read_back(path)
+        elif opened:
+            self._note_read_back(path)
         if opened:
             self._maybe_open.add(path)
             self._note_if_pipe(path)
@@ -400,12 +383,9 @@ class Noter:
                 ):
                     linked[name] = linked[name][0], min(linked[name][1], self.iteration)
             recent = self._recent_of(path)
-            is_unseen = recent.is_own and self._count_received  # a program's ranks may signal by a file's presence
-            self.note("discarded" if is_unseen and not recent.was_there else "removed", path)
-            if is_unseen:
+            self.note("discarded" if recent.is_own and not recent.was_there else "removed", path)
+            if recent.is_own:
                 self._take_back("wrote", path)
-            elif recent.is_own:
-                self.note("cleared", path)
 
     def _rename(self, old: str, new: str) -> None:
         self._enter_parents(new)
@@ -437,7 +417,7 @@ class Noter:
     def _recent_of(self, path: str) -> _Recent:
         if path not in self._recent:
             name = self._relative(path)
-            self._recent[path] = self._own.get(path) or _Recent(
+            self._recent[path] = _Recent(
                 {"read": self.uses.of("read").get(name), "wrote": self.uses.of("wrote").get(name)},
                 os.path.lexists(path),
             )

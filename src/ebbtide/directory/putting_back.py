@@ -5,7 +5,7 @@ import itertools
 import os
 import shutil
 import stat
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -78,17 +78,25 @@ def make_file(path: bytes, was: Entry, access: Access | None, contents: Iterable
             os.unlink(draft)
 
 
-def put_beside(job: str, was: Entry, access: Access | None, contents: Iterable[Buffer], maker: bytes = b"") -> bytes:
+def put_beside(
+    job: str,
+    was: Entry,
+    access: Access | None,
+    contents: Iterable[Buffer],
+    on_made: Callable[[bytes], None],
+    maker: bytes = b"",
+) -> bytes:
     """Gives the user a version that cannot have its own name back, as NAME.JOB. Returns its path."""
     if not (found := _place_beside(job, was)).mode:
         make_file(found.path, was, access, contents, maker)
+        on_made(found.path)
     return found.path
 
 
-def take_back(job: str, was: Entry, pieces: Iterable[bytes]) -> None:
+def take_back(job: str, was: Entry, pieces: Iterable[bytes], was_made: Callable[[bytes], bool]) -> None:
     """Removes the copy that `put_beside` has made of this version, if it still has just these bytes."""
     with suppress(OSError):
-        if was.size > 0 and stat.S_ISREG((copy := _place_beside(job, was)).mode):
+        if was.size > 0 and stat.S_ISREG((copy := _place_beside(job, was)).mode) and was_made(copy.path):
             pairs = itertools.zip_longest(contents_of(copy.path), pieces)
             if all(one == other for one, other in pairs) and state_of(copy.path) == copy:
                 os.unlink(copy.path)

@@ -159,7 +159,7 @@ class RankFiles:
                     self._note_reading(path)
                 if self.is_private:
                     self._detach_if_changed(event, self.noter)
-                self.noter.before(event, self.count_received)
+                self.noter.before(event)
             check = self.noter and self.noter.watch_scratch(path, event, self.journal.turn_of)
             afters += [lambda _: check()] if check else []
             if isinstance(event, Create | Remove | Rename):

@@ -24,7 +24,7 @@ A file is undone only on proof that this destroys nothing but the job's own byte
 
 import os
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import BinaryIO, Literal
@@ -317,12 +317,12 @@ class Record:
                 if digest(was) not in (chain := self.equivalents(state_of(self.path))):
                     publish(next(same for same in map(self._same, chain) if not same.exists()), digest(was))
 
-    def offer(self, job: str) -> bytes | None:
+    def offer(self, job: str, on_made: Callable[[bytes], None]) -> bytes | None:
         """Puts the old file beside the present one, if the record has all of it. Returns the copy's path."""
         if not ((was := self.was()).size and self._has_pieces(0, was)) or self.has("linked"):
             return None
         access = self._access() or access_of(self.path)
-        return put_beside(job, was, access, self.old_pieces())
+        return put_beside(job, was, access, self.old_pieces(), on_made)
 
     def old_pieces(self) -> Iterator[bytes]:
         size = self.was().size

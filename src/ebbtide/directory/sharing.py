@@ -36,7 +36,6 @@ Use = Literal[
     "locked to read",
     "removed",
     "discarded",  # made a file and removed it again, with no message received in between
-    "cleared",  # a program has done that, which counts as "wrote" and "removed" too, and has not written it since
     "read",  # depended on a file's contents or attributes, or on there being nothing of that name
     "looked first",  # looked at the name, at a time when no rank had made or changed it
     "reading",  # opened the file at such a time, and has not closed it at one
@@ -217,9 +216,8 @@ def _needs(
     uses: Uses, children: _Children, modules: dict[bytes, list[bytes]], announced_at: dict[bytes, int]
 ) -> Iterator[tuple[bytes, int, tuple[Use, ...]]]:
     """Each path that the rank has depended on, until which iteration, and the changes that would have mattered."""
-    for use in _AFFECTED_BY:
+    for use, changes in _AFFECTED_BY.items():
         for path, (_, last) in uses.of(use).items():
-            changes = ("made",) if use == "wrote" and path in uses.of("cleared") else _AFFECTED_BY[use]
             made = uses.of("made").get(path) or uses.of("assumed").get(path)
             then_made = use == "read" and made and made[0] <= last
             yield path, last, _AFFECTED_BY["made"] if then_made else changes
