@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from ebbtide.snapshot.file_events import Read
 from tests.directory.rig import Job
 
 
@@ -29,3 +30,16 @@ def test_a_programs_ranks_may_use_one_name_for_scratch(tmp_path):
         calls.write("scratch", b"%d" % rank)
         calls.read("scratch")
     assert job.clash() is None
+
+
+@pytest.mark.xfail(reason="neither a read nor a Python job's `close` is traced", strict=True, raises=AssertionError)
+def test_a_block_needs_a_file_that_it_holds_open_across_a_message_though_it_has_written_it_anew(tmp_path):
+    job, received = Job(tmp_path, "private"), []
+    job.step(lambda: len(received))
+    job.ranks[0].write("turn", b"old")
+    job.ranks[0].files.before(Read(path := f"{job.ranks[0].cwd}/turn", True))
+    with open(path, "rb") as held:
+        received.append(1)
+        job.ranks[1].write("turn", b"new")
+        received.append(1)
+        assert held.read() == b"new" or job.clash()

@@ -1,0 +1,12 @@
+# A block reads its own old version of a common name through a descriptor
+
+Status: open
+
+**Found by** its author (a model), from an independent tester's (a model's) case for programs. In one step, block 0 wrote a file anew and opened it to read. After a reduction block 1 wrote that name anew, and after another block 0 read its descriptor.
+It got its own bytes, and the job completed, even with a shared folder. 637d5ffb does the same.
+
+**Cause.** To open a file that the rank has just written anew is no need. Reads are not traced, and a file that stays open counts as read only from the next iteration on.
+
+**No fix was tried,** for lack of time. A Python job's `close` is not traced, so the worker cannot tell this from a scratch file that was closed before the message. To hear each `close` would show that, and would slow every job that uses files.
+
+**Test.** `tests/known_issues/test_private_directories.py`.
