@@ -10,6 +10,7 @@ The same happened with a file that was shipped with two names, and the other way
 
 **Fix.** A write, a change of attributes and a lock are noted under every name that the file has in the rank's tree (`directory/hard_links.py`), and a program announces each of those names.
 A rank that has made a link needs every other rank's writes to the first name, until it removes one of the two.
+At first each such call looked at all of the file's names, and an independent tester (a model) showed that 3,000 links to one file then took minutes. Many names are now noted only once in an iteration.
 
 **Cost.** Noting a write in private mode took 35 to 38 µs of processor time against 26 to 32 in a Python job, and 39 to 50 against 35 to 39 in a program (three runs each, without the tracer, on a busy host). The program's figure includes [a change that was taken back](programs-common-scratch-name-is-a-need.md).
 A rank lists its whole tree once on each worker, if it uses a file that has several names.

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from ebbtide.directory import hard_links
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.first_makers import NOBODY, FirstMakers, Maker
 from ebbtide.directory.sharing import find_clash
@@ -574,6 +575,23 @@ def test_a_programs_short_lived_file_is_needed_by_a_rank_that_may_meet_it(tmp_pa
     {"exists": lambda: other.exists("busy"), "list": other.list, "write": lambda: other.write("busy", b"kept")}[use]()
     owner.remove("busy")
     assert "busy" in job.clash()
+
+
+def test_many_links_to_one_file_take_no_more_looks_each_and_a_write_still_counts_for_all(tmp_path, monkeypatch):
+    looks, real = [], hard_links._linked_inode
+    monkeypatch.setattr(hard_links, "_linked_inode", lambda path: looks.append(path) or real(path))
+    job = Job(tmp_path, "private", shipped={"frame": b"old"}, has_steps=False)
+    for number in range(200):
+        job.ranks[0].link("frame", f"{number}")
+    for number in range(200):
+        job.ranks[0].overwrite(f"{number}", b"new")
+    for number in range(200):
+        job.ranks[0].remove(f"{number}")
+    for number in range(200, 400):
+        job.ranks[0].link("frame", f"{number}")
+        job.ranks[0].remove(f"{number}")
+    job.ranks[1].read("frame")
+    assert len(looks) < 50 * 200 and "frame" in job.clash()
 
 
 def test_the_tracers_own_notes_are_no_need(tmp_path):

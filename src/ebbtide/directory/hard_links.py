@@ -7,12 +7,14 @@ from functools import cached_property
 
 from ebbtide.directory.journal import names_below
 
+_FEW = 16
+
 
 class HardLinks:
     """Paths are absolute. The tree is searched once, and only if the rank uses a file that has several names."""
 
     def __init__(self, tree: str) -> None:
-        self._tree = tree
+        self._tree, self.given = tree, defaultdict[tuple[str, int], set[str]](set)
 
     @cached_property
     def _names(self) -> defaultdict[int, set[str]]:
@@ -27,11 +29,22 @@ class HardLinks:
         """The file is about to get the `new` name, by a link or a rename."""
         with suppress(OSError):
             if (found := os.lstat(old)).st_nlink + is_a_link > 1 and not os.path.isdir(old):
-                self._names[found.st_ino] = {*self.names_of(old), new}
+                if len(names := self._names[found.st_ino]) > 2 * found.st_nlink + _FEW:
+                    names.intersection_update(self.names_of(old))
+                names.update((old, new))
 
-    def names_of(self, path: str) -> set[str]:
-        inode = _linked_inode(path)
-        return {path, *(name for name in (self._names[inode].copy() if inode else ()) if _linked_inode(name) == inode)}
+    def count(self, path: str) -> int:
+        with suppress(OSError):
+            return os.lstat(path).st_nlink
+        return 0
+
+    def names_of(self, path: str, purpose: str = "") -> set[str]:
+        """Of a file with many names, each other name comes only once for one `purpose`, until `given` is cleared."""
+        names = self._names[inode].copy() if (inode := _linked_inode(path)) else set()
+        if inode and purpose and len(names) > _FEW:
+            names -= self.given[purpose, inode]
+            self.given[purpose, inode] |= names
+        return {path, *(name for name in names if _linked_inode(name) == inode)}
 
 
 def _linked_inode(path: str) -> int | None:

@@ -80,6 +80,7 @@ class Noter:
         self._patterns.clear()
         self._locks.clear()
         self._entered.clear()
+        self.links.given.clear()
         self.uses.is_polling = False
         self._maybe_open = set(filter(is_open, self._maybe_open))
         for path in self._maybe_open:
@@ -112,7 +113,7 @@ class Noter:
                     self.note("altered", path)
 
     def _note_for_each_name(self, use: Use, path: str) -> None:
-        for name in () if self._only_reads else self.links.names_of(path):
+        for name in () if self._only_reads else self.links.names_of(path, use):
             self.note(use, name)
 
     def _note_anew(self, path: str) -> None:
@@ -377,10 +378,9 @@ class Noter:
             self.note("listed", path)
         if os.path.lexists(path):
             if linked := self.uses.of("linked"):
-                names = self.links.names_of(path)
-                for name in linked.keys() & map(
-                    self._relative, names if len(names) == 2 and not is_renamed else [path]
-                ):
+                is_parted = not is_renamed and self.links.count(path) == 2
+                names = map(self._relative, self.links.names_of(path) if is_parted else [path])
+                for name in filter(linked.__contains__, names):
                     linked[name] = linked[name][0], min(linked[name][1], self.iteration)
             recent = self._recent_of(path)
             self.note("discarded" if recent.is_own and not recent.was_there else "removed", path)

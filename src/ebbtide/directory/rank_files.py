@@ -245,9 +245,9 @@ class RankFiles:
             case List():
                 noter.announced = self.first_makers.count_announced()
             case Create(path) | SetAttributes(path) if isinstance(event, Create) or os.path.isfile(path):
-                changed = [*noter.links.names_of(path)]
+                changed = [*noter.links.names_of(path, "announced")]
             case Write(path, _, start, end, unlinked=False) if start < end:
-                changed = [*noter.links.names_of(path)]
+                changed = [*noter.links.names_of(path, "announced")]
             case Remove(path) if os.path.lexists(path):
                 changed = [path]
             case Rename(old, new):
