@@ -10,7 +10,9 @@ Status: partly fixed
 
 With `2>&1 | tee run.log`, the command's own remarks also changed the log while it was shipped, which refused 26 of 40 submissions. Such a file may now grow meanwhile, and counts as empty when a repeated submission is compared.
 
-**Cost.** One look at each process's standard input at submission, and when the files come back; the time was not measured. If the job itself writes that name, its version comes as `out.log.JOB`, even if it has printed nothing.
+**Cost.** One look at each process's standard input at submission, and when the files come back; the time was not measured.
+
+An independent tester (a model) found two faults in the first version, which are mended. A file that a pipe's reader had only inherited, such as a script's lock, or had open for reading too, counted as output. And a result that the job wrote to the output's own name came back beside it; it is now written into that file, if nothing has been printed there.
 
 **Still open.** A script that reads that file, or moves it, has the version that was shipped, without the output. Withholding the file would fail right scripts that only `tar` or move the folder, so that was not built.
 

@@ -51,8 +51,11 @@ def test_what_may_differ_from_a_run_in_place_is_named(client, ended):
 
 @pytest.mark.parametrize("status", [0, 3])
 def test_a_file_that_a_failed_job_has_left_in_tmpdir_is_kept(client, tmp_path, status):
-    write(tmp_path, {"mesh": "1", "parts/a": "22", "restart": "333", "old": "4444"})
-    script = f"rm old; mv mesh $TMPDIR/in; mv parts restart $TMPDIR; echo >> $TMPDIR/restart; exit {status}"
+    write(tmp_path, {"mesh": "1", "parts/a": "22", "restart": "333", "old": "4444", "item": "55555"})
+    script = "cp old $TMPDIR; rm old; cp -p item $TMPDIR; mv item done; "
+    script += f"mv mesh $TMPDIR/in; mv parts restart $TMPDIR; echo >> $TMPDIR/restart; exit {status}"
     folder = ShippedFolder(tmp_path)
     client.bring_back(client.wait(client.run(["sh", "-c", script], 1, directory=tmp_path).id, 120).id, folder)
-    assert sorted(path.name for path in tmp_path.rglob("*")) == (["a", "mesh", "parts", "restart"] if status else [])
+    assert sorted(path.name for path in tmp_path.rglob("*")) == (
+        ["a", "done", "mesh", "parts", "restart"] if status else ["done"]
+    )

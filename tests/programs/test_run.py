@@ -454,3 +454,11 @@ def test_the_file_that_takes_the_commands_output_is_not_replaced(cluster, case, 
     command = line.format(f"{BIN}/ebbtide run -C {cluster.directory} -n 1 chmod 600 out.log")
     subprocess.run(command, shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
     assert (case / "out.log").read_text() == "last\n"
+
+
+def test_a_result_comes_back_to_a_file_that_takes_no_output_though_it_is_open(cluster, case):
+    (case / "held").touch()
+    command = f"{BIN}/ebbtide run -C {cluster.directory} -n 1 sh -c 'echo job > held; echo job > out'"
+    line = f"exec 9<> held 8> out; {command} 2>&1 >&8 | cat"
+    subprocess.run(line, shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
+    assert {path.name: path.read_text() for path in case.iterdir()} == {"held": "job\n", "out": "job\n"}

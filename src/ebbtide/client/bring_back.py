@@ -102,7 +102,7 @@ class _Update:
         self._folder, self._reader, self._start, self._job = folder, reader, trees[0].start, job
         self._outcome, self._has_failed = Outcome(), False
         self._linked: dict[Path, Entry] = {}  # what has become of each shipped file that has unshipped hard links
-        self._staged = set[object]()  # the names in the ranks' TMPDIR, and those files' sizes with their times
+        self._staged = set[object]()  # of the files in the ranks' TMPDIR, their origins, and their sizes with times
         self._entries = self._listing(trees)
         self._folders: dict[Path, Path] = {}  # where each of the job's folders has been put
         self._made: set[Path] = set()  # those that were not there before
@@ -155,7 +155,7 @@ class _Update:
         prefix, everything = f"_/{OTHER_NAMES}/".encode(), {tree.rank: tree.entries(self._reader) for tree in trees}
         listed = [one for own in everything.values() for one in own]
         for one in (one for one in listed if one.path.startswith(f"{TEMPORARY}/".encode())):
-            self._staged |= {os.path.basename(one.path), os.path.basename(one.origin), (one.size, one.modified_ns)}
+            self._staged |= {one.origin and self._local(os.fsdecode(one.origin)), (one.size, one.modified_ns)}
         self._outcome.failures += name_missed(listed, self._folder.root, self._start)
         linked = {rank: [one for one in own if one.path.startswith(prefix)] for rank, own in everything.items()}
         for other_name, ((rank, entry), *_) in versions_by_path(linked).items():
@@ -234,7 +234,7 @@ class _Update:
         if not (self._folder.is_as_shipped(path) or path in self._opened):
             if not entry.mode:
                 self._outcome.remarks.append(self._kept(path, "the job removed it"))
-        elif not (entry.mode or _is_folder(path)) and self._staged & {os.fsencode(path.name), _version(path)[2:]}:
+        elif not (entry.mode or _is_folder(path)) and self._is_staged(path):
             self._outcome.remarks.append(f"kept {self._shown(path)}; the job stopped with it in its TMPDIR")
         elif not _is_folder(path):
             self._open(path.parent)
@@ -244,6 +244,10 @@ class _Update:
             path.rmdir()
         elif not entry.mode:
             self._outcome.remarks.append(f"kept {self._shown(path)}, which holds other files; the job removed it")
+
+    def _is_staged(self, path: Path) -> bool:
+        """Whether the job has moved the file to its TMPDIR, and not within the directory."""
+        return bool(self._staged & {path, _version(path)[2:]}) and path not in self._origins.values()
 
     def _open(self, folder: Path) -> None:
         """The job may have made a shipped folder writable for a while, or have written to a file in it."""
@@ -301,6 +305,9 @@ class _Update:
                     if path in self._folder.versions:  # as when two runs have each appended the same line
                         self._outcome.remarks.append(self._kept(path, "the job's version is the same"))
                     return
+                is_unwritten = place in self._folder.outputs and self._folder.versions.get(place) == _version(place)
+                if is_over_a_file and is_unwritten:  # the job has written it by name, and it must stay the same file
+                    return overwrite(place, draft)
                 if is_secret and not os.path.lexists(old := place.with_name(f".{place.name.lstrip('.')}.{self._job}")):
                     place.rename(old)  # the job may have moved its folder, and has had no copy to keep there
                     self._outcome.remarks.append(f"the job replaced {self._shown(place)}; the old one is {old.name}")

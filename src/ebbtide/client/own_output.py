@@ -16,15 +16,18 @@ def output_files() -> set[Path]:
             if (source := os.readlink(f"/proc/{pid}/fd/0")).startswith("pipe:"):
                 readers[source].append(pid)
     ends = list(_written_by("self", ["1", "2"]))
+    inherited = set(_written_by("self", os.listdir("/proc/self/fd")))  # as a script's lock is, by all its commands
     for end in ends:  # which grows meanwhile
         for pid in readers.pop(end, ()):
             with suppress(OSError):
-                ends += _written_by(pid, os.listdir(f"/proc/{pid}/fd"))
+                ends += _written_by(pid, ["1", "2"])
+                ends += set(_written_by(pid, os.listdir(f"/proc/{pid}/fd"), unless=stat.S_IRUSR)) - inherited
     return set(map(Path, ends))
 
 
-def _written_by(pid: str, descriptors: Iterable[str]) -> Iterator[str]:
+def _written_by(pid: str, descriptors: Iterable[str], unless: int = 0) -> Iterator[str]:
+    """A descriptor's link has the mode in which it is open. One that can be read too is a database's, not a log's."""
     for descriptor in descriptors:
         with suppress(OSError):
-            if os.lstat(link := f"/proc/{pid}/fd/{descriptor}").st_mode & stat.S_IWUSR:
+            if os.lstat(link := f"/proc/{pid}/fd/{descriptor}").st_mode & (stat.S_IWUSR | unless) == stat.S_IWUSR:
                 yield os.readlink(link)
