@@ -11,4 +11,6 @@ a thousand returned another cell's value. Nothing gave a warning, and the second
 
 **Fix.** `open_mpi_windows.c` wraps that component's part in polls, so that it never nests. Ranks that an earlier release saved keep their old library, and so the fault.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_rare_call_works_under_both[fetch_in_order]` in `tests/fabric/test_calls.py`.

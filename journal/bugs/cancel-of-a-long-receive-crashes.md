@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** `MPI_Cancel` first waits for the long messages that are matched, and leaves a request alone that has received its bytes. So it may
 wait for their senders' next calls of MPI.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_rare_call_works_under_mpich[cancel]`.

@@ -14,4 +14,6 @@ each file that it opens, and names one of them by those ids.
 
 The runs of `ebbtide check` still all have one job id, so that they can be compared.
 
+**Cost.** It was not measured.
+
 **Test.** `tests/programs/test_own_ids.py`, and `test_a_file_gets_nothing_beside_it_unless_its_shared_pointer_is_in_use`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** `LocalRanks` passes the fence once every rank has come to it.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_python_job_runs_locally_though_mpi4py_loads_open_mpi`.

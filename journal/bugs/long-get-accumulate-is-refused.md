@@ -10,4 +10,6 @@ Status: fixed
 
 Pairs with padding, such as `MPI_DOUBLE_INT`, were refused at first. They now go [one at a time](open-mpi-accumulates-pairs-wrongly.md).
 
+**Cost.** It was not measured.
+
 **Test.** The generated test of transfers no longer skips these cases, and `test_a_rare_call_works_under_both[get_accumulate]` and `[padded_pairs]` check the window too.

@@ -10,6 +10,8 @@ Status: partly fixed
 
 MPICH 5.0.2 also refuses some reductions that 4.0.2 allows beyond the standard: logical ones of Fortran's integers, and any of `MPI_CHARACTER`. The library's hooks now give those calls the C type of the same size.
 
+**Cost.** It was not measured.
+
 **Still open.** The persistent forms, such as `MPI_Allreduce_init`, and some of those for large counts, still fail by name. A hook would make mpi4py believe that Open MPI 4.1 has them.
 Hooks on only the `PMPI_` names would not, but Debian's Fortran library of MPICH 4.0.2 calls the `MPI_` ones.
 

@@ -11,4 +11,6 @@ Status: fixed
 **Fix.** The library maps the page that has the heads and tails of MPICH's queues. A poll counts as fruitful if they have changed. Counting the calls in hooks was rejected, since
 the number of polls also depends on a message's size. If the layout changed, the library could miss work, but never imagine it.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_rare_call_works_under_mpich[to_itself]`.

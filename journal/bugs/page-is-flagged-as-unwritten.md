@@ -10,4 +10,6 @@ A mapping that had been written, moved away and moved back did not show it.
 
 **Fix.** The guard that was added then is the right one: a page counts as unwritten only while its mapping is watched, and all flags are cleared before a new watch.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_copy_has_the_writes_to_a_mapping_that_mremap_has_joined_to_another` in `tests/snapshot/test_buffer.py`. Without the guard its image has the old bytes.

@@ -10,4 +10,6 @@ Status: fixed
 | A crash in `./a; ./b` was reported as a second program that started too early. | The rank still counted as joined. | The first program's death comes first. |
 | Remarks on a submission, and a deadlock's further lines, lacked `ebbtide: `. | They were logged, or followed a line break. | Each line is marked. |
 
+**Cost.** It was not measured.
+
 **Test.** `tests/programs/test_ending_reports.py`, and `tests/programs/test_deadlocks.py`.

@@ -11,6 +11,8 @@ The hang also replaced both good checkpoints, so no rollback could have cured it
 
 **Fix.** A program is saved once if it is known to wait: a thread is in a call that only more standard input can end. A hold of quiet ranks no longer counts as their progress.
 
+**Cost.** It was not measured.
+
 **Still open.** A program that sleeps, or waits for anything else, cannot be told from one that hangs. Its last output comes only once it goes on. Saving it too would need a stall to go back to before that save.
 But a save lets its output out, which going back would print again. So a job can have either that output or the cure of its hang, and we keep the cure.
 

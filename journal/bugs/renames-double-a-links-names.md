@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A rename first drops those that are gone (of a linked file, once it has over 64), unless another of the rank's calls is under way.
 
+**Cost.** It was not measured.
+
 **Test.** `tests/snapshot/test_renamed_links.py`.

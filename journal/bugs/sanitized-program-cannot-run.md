@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** Ranks get `verify_asan_link_order=0` and `detect_leaks=0` before the user's own options. The submission says that leaks are not looked for.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_sanitized_program_runs`.

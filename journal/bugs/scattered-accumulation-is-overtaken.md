@@ -11,4 +11,6 @@ could deadlock, and `MPI_Get_accumulate` with `MPI_NO_OP` on 1,100 cells crashed
 
 **Fix.** Every accumulation with such a description is made [in parts](long-get-accumulate-is-refused.md) that each fit. The tester's program of drawn calls then passed 150 seeds on three ranks.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_rare_call_works_under_both[scattered]`.

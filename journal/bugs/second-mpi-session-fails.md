@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A process that has left may join again, as a script's next program does.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_rare_call_works_under_mpich[sessions]`.

@@ -9,4 +9,6 @@ Status: fixed
 **Fix.** `binding.c` finds, for each call site, the definition that the caller would have reached. After a tail call the caller is not
 known. If several libraries then define the name, the rank stops and says so.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_serial_library_reaches_its_own_stubs_of_mpi`.

@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** The libraries that `ldd` lists decide. Those that belong neither to the system nor to MPI are searched for spawning and GPUs too.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_solver_that_lies_in_a_library_is_examined`.

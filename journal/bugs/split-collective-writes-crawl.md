@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** The library defines `aio_return`, so the end of any asynchronous transfer ends a wait, in whichever call of either MPI.
 
+**Cost.** It was not measured.
+
 **Test.** `test_a_loop_of_split_collective_writes_is_not_taken_for_one_long_wait`.

@@ -9,4 +9,6 @@ another overwrites its own header.
 
 **Fix.** `reads.c` serves reads over the streams, and only within a region that is registered and still open. Windows stay on active messages.
 
+**Cost.** It was not measured.
+
 **Test.** `test_every_way_to_move_data_moves_the_cells_of_every_datatype`, and `test_a_rank_serves_reads_only_from_within_an_open_region`.

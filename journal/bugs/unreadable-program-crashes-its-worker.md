@@ -8,6 +8,8 @@ Status: partly fixed
 
 **Fix.** The job fails at once, and names the program and the cause.
 
+**Cost.** It was not measured.
+
 **Still open.** It runs under `mpiexec`. In a rank its changes to files could not be seen, so no save or rollback would be right.
 
 **Test.** `test_a_program_that_its_user_may_not_read_stops_the_rank_by_name`. What is open is in `tests/known_issues/test_ranks.py`.
