@@ -9,11 +9,11 @@ Status: fixed
 The same happened with a file that was shipped with two names, and the other way round: a rank read by its own link what another had written by the first name.
 
 **Fix.** A write, a change of attributes and a lock are noted under every name that the file has in the rank's tree (`directory/hard_links.py`), and a program announces each of those names.
-A rank that has made a link needs every other rank's writes to the first name, until it removes one of the two.
+A rank that has made a link needs every other rank's writes to the first name, until it removes one of the two. A rank that has first put another file under that name does not count.
 At first each such call looked at all of the file's names, and an independent tester (a model) showed that 3,000 links to one file then took minutes. Many names are now noted only once in an iteration.
 
 **Cost.** Noting a write in private mode took 35 to 38 µs of processor time against 26 to 32 in a Python job, and 39 to 50 against 35 to 39 in a program (three runs each, without the tracer, on a busy host). The program's figure includes [a change that was taken back](programs-common-scratch-name-is-a-need.md).
 A rank lists its whole tree once on each worker, if it uses a file that has several names.
-A rename by another rank over the first name counts as a write, though it would leave the link as it is. Such a job goes on in shared mode, or with no shared folder stops by name.
+A job in which one rank sets the times of its link, or locks it, and another uses that file now goes on in shared mode, or with no shared folder stops by name.
 
 **Test.** `test_a_rank_needs_a_file_that_another_has_written_through_a_new_link` and the next three, in `tests/directory/test_private_mode.py`. The tester's program now stops by name.

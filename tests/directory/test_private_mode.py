@@ -594,6 +594,22 @@ def test_many_links_to_one_file_take_no_more_looks_each_and_a_write_still_counts
     assert len(looks) < 50 * 200 and "frame" in job.clash()
 
 
+@pytest.mark.parametrize("is_written_first", [False, True])
+@pytest.mark.parametrize("how", ["renamed over", "removed"])
+def test_a_link_does_not_need_another_file_that_takes_its_first_name(job, how, is_written_first):
+    job.ranks[0].link("input", "original")
+    job.step()
+    if is_written_first:
+        job.ranks[1].overwrite("input", b"new")
+    if how == "removed":
+        job.ranks[1].remove("input")
+    job.ranks[1].write("draft", b"new")
+    job.ranks[1].rename("draft", "input")
+    job.ranks[1].append("input", b"more")
+    job.ranks[0].read("original")
+    assert bool(job.clash()) == is_written_first
+
+
 def test_the_tracers_own_notes_are_no_need(tmp_path):
     job = Job(tmp_path, "private", has_steps=False)
     for calls in job.ranks.values():

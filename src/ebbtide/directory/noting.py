@@ -377,6 +377,8 @@ class Noter:
         if os.path.isdir(path):
             self.note("listed", path)
         if os.path.lexists(path):
+            if not is_renamed:
+                self._note_replaced(path)
             if linked := self.uses.of("linked"):
                 is_parted = not is_renamed and self.links.count(path) == 2
                 names = map(self._relative, self.links.names_of(path) if is_parted else [path])
@@ -387,6 +389,10 @@ class Noter:
             if recent.is_own:
                 self._take_back("wrote", path)
 
+    def _note_replaced(self, path: str) -> None:
+        if not any(self._relative(path) in self.uses.of(use) for use in ("wrote", "removed")):
+            self.note("replaced", path)
+
     def _rename(self, old: str, new: str) -> None:
         self._enter_parents(new)
         if os.path.isdir(new):
@@ -394,6 +400,7 @@ class Noter:
         for below in ("", *names_below(old)):
             if os.path.lexists(old + below):
                 is_folder = os.path.isdir(old + below) and not os.path.islink(old + below)
+                self._note_replaced(new + below)
                 self._recent_of(new + below).is_own = self._recent_of(old + below).is_own
                 if self._recent_of(new + below).is_own:
                     self._note_scratch(new + below, old + below)

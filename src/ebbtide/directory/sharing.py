@@ -11,6 +11,7 @@ its first step, in one go, and with no need of what was there.
 """
 
 import fnmatch
+import itertools
 import os
 import re
 import zlib
@@ -40,6 +41,8 @@ Use = Literal[
     "looked first",  # looked at the name, at a time when no rank had made or changed it
     "reading",  # opened the file at such a time, and has not closed it at one
     "linked",  # the file had a second name, under which the rank would have found another's writes
+    "replaced",  # removed the name or renamed a file over it, before it had written it
+    "wrote into",  # never noted: "wrote" without "replaced", so that another rank's link would have shown it
     "entered",  # depended on there being a folder
     "listed",
     "matched",  # listed a folder only for the names that match a pattern, which is the last part of the path
@@ -56,7 +59,7 @@ Use = Literal[
 _AFFECTED_BY: dict[Use, tuple[Use, ...]] = {
     "read": ("wrote", "made", "removed"),
     "reading": ("wrote", "made", "removed"),
-    "linked": ("wrote",),
+    "linked": ("wrote into",),
     "entered": ("wrote", "removed"),
     "wrote": ("made", "removed"),
     "made": ("wrote", "removed"),
@@ -169,6 +172,7 @@ def _race_for_scratch(ranks: list[Uses]) -> str | None:
 def _clash_in_trees(ranks: list[Uses]) -> str | None:
     # The two earliest, as (iteration, rank). Ranks that have only set the file up are listed under its checksums.
     changers = defaultdict[tuple[Use, bytes], dict[bytes | None, list[tuple[int, int]]]](dict)
+    linked = {path for uses in ranks for path in uses.of("linked")}
     for uses in ranks:
         for change in _ALL_CHANGES:
             for path, (first, _) in uses.of(change).items():
@@ -177,8 +181,10 @@ def _clash_in_trees(ranks: list[Uses]) -> str | None:
                     firsts = {uses.set_up[path]: first}
                     if altered := uses.of("altered").get(path):
                         firsts[None] = altered[0]
-                for key, since in firsts.items():
-                    found = changers[change, path]
+                tables = [changers[change, path]]
+                if change == "wrote" and path in linked and path not in uses.of("replaced"):
+                    tables.append(changers["wrote into", path])
+                for found, (key, since) in itertools.product(tables, firsts.items()):
                     found[key] = sorted([*found.get(key, ()), (since, uses.rank)])[:2]
     children: _Children = {}
     for path in sorted({path for _, path in changers}):
