@@ -15,3 +15,5 @@ A clash that a checkpoint revealed also left that checkpoint counted as being co
 [Further cases](failures-and-stops-drop-the-fast-copy.md) were fixed later.
 
 **Test.** `tests/faults/test_fast_copies.py`, and `tests/sim/test_copies.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -15,3 +15,5 @@ A job that was running when the records were lost is only named.
 
 **Tests.** `tests/control/test_lost_catalogue.py`; `test_after_the_loss_of_the_records_each_job_comes_back_or_is_named` in `tests/cluster/test_own_stores.py`;
 `test_the_loss_of_all_three_disks_can_be_accepted` in `tests/store/test_etcd_members.py`.
+
+**Cost.** It was not measured, beyond any figures above.

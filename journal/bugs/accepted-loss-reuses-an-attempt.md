@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A rebuild of the catalogue notes the last attempt that has marked its start in the store (`Entry.last_attempt`), and every job that is loaded from there goes on beyond it. That also holds after a second loss.
 
 **Test.** `test_a_job_that_had_ended_and_was_resumed_before_the_loss_repeats_no_attempts_number` in `tests/control/test_lost_catalogue.py`.
+
+**Cost.** It was not measured, beyond any figures above.

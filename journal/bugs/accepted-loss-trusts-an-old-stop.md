@@ -10,3 +10,5 @@ with no warning, and `resume` began it again. A suspended job whose `--after` ha
 **Fix.** A stored job is out of date if the store has states of a later attempt, and none that it names. It is then named, as a running job is. A job is stored again when its dependencies change.
 
 **Test.** `test_a_job_that_has_saved_since_it_was_stopped_with_nothing_is_named_and_not_begun_again` and the next, in `tests/control/test_lost_catalogue.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -11,3 +11,5 @@ but it hears of each only some turns of the event loop after the fork. The cloud
 **Fix.** Each agent gets a parent-death signal before its `exec`. The helper stays, since the kernel clears that signal if the interpreter has file capabilities.
 
 **Test.** `tests/cloud/test_simulated.py::test_no_agent_outlives_a_cloud_that_is_killed_as_it_starts_one`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -12,3 +12,5 @@ checkpoint store while the next cloud refused launches. No line names such a fau
 as a fault of each machine that the cloud still had. To end an attempt at the controller's word that its tasks were lost would also have excused a wrong word.
 
 **Tests.** `tests/control/test_attempts.py::test_the_history_shows_a_rollback_before_the_release_that_it_allows`, and the last of `tests/audit/test_stalls.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -12,3 +12,5 @@ A barred machine's host is claimed last for an hour, as is one that was released
 A new leader counts afresh. [What is still open](unfit-hosts-take-work.md) has its own entry.
 
 **Test.** `tests/control/test_bad_hosts.py`, which also draws the bad hosts.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -14,3 +14,5 @@ Another independent tester (a model) found that a barred machine which was alrea
 It is now released at the end of its paid time, if its job lacks cores and the cloud is not refusing machines. That makes room for a new one.
 
 **Tests.** `test_a_job_at_the_quota_regains_its_size_though_one_of_its_machines_is_barred`, and `tests/scheduler/test_bad_machines.py::test_fixed_jobs_on_a_barred_machine_have_no_replacement_bought_that_they_do_not_use`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -11,3 +11,5 @@ search 60 s, though a cancellation is promised within 15 s. The command printed 
 At first a search that had no answer was still waited for, so a store that hung broke the promise. Such a search now gets 2 s.
 
 **Tests.** `tests/control/test_saved_work.py`, the three that name a cancellation.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -10,3 +10,5 @@ Status: fixed
 **Fix.** Each round begins with the pages of the catalogue's present version.
 
 **Test.** `tests/control/test_scrubbing.py`.
+
+**Cost.** It was not measured, beyond any figures above.

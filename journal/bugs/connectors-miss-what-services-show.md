@@ -17,3 +17,5 @@ Status: fixed
 - `up` compares the rosters' addresses too.
 
 **Test.** `tests/cloud/test_connectors.py`
+
+**Cost.** It was not measured, beyond any figures above.

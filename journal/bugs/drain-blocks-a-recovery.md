@@ -14,3 +14,5 @@ stay there, since an empty one is replaced. Workers that cannot move are not cou
 **Test.** `test_at_the_cap_a_job_recovers_on_a_drained_machine_only_if_that_cannot_be_replaced` and
 `test_no_machine_is_bought_for_a_job_that_cannot_leave_a_drained_one`, in `tests/scheduler/test_quota.py`. The rig there, which refused any
 new worker on a draining machine, now allows this one case.
+
+**Cost.** It was not measured, beyond any figures above.

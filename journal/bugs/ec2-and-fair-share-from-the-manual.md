@@ -23,3 +23,5 @@ The user data's shell script was not run.
 | `fixed` jobs saved 20%. | See [its entry](queued-jobs-save-a-boot.md). |
 
 **Tests.** `tests/cloud/test_ec2_choices.py` and `tests/cli/test_client_file.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The unit names root, as which it already ran. This was not tried under systemd itself.
 
 **Test.** `tests/cloud/test_ec2.py` runs the boot script, and checks what it passes to `systemd-run`.
+
+**Cost.** It was not measured, beyond any figures above.

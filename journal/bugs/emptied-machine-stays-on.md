@@ -17,3 +17,5 @@ The simulation missed both. Its agents never asked, and its judge counted any ta
 checkpoints and its directive to its successor. The simulation's agents ask as real ones do, and the judge counts only tasks that have blocks, owe something or are in charge.
 
 **Test.** `test_with_no_controller_a_machine_that_a_job_has_left_ends_within_two_minutes` in `tests/sim/test_scenarios.py`. Without the first fix the judge reports the leak.
+
+**Cost.** It was not measured, beyond any figures above.

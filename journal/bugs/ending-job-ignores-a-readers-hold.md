@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** Archiving waits for any hold on a checkpoint that it would delete. A fetch that must begin again all the same, as after a failover, removes the files that it made and the new listing lacks.
 
 **Test.** `test_a_checkpoint_that_is_being_read_outlasts_the_end_of_its_job` in `tests/control/test_archive.py`.
+
+**Cost.** It was not measured, beyond any figures above.

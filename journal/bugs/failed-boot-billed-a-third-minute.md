@@ -11,3 +11,5 @@ died just before, the reaper waited 15 s more for a standby.
 shorter wait for the standby would only have narrowed the gap.
 
 **Test.** `tests/cloud/test_reaper.py::test_no_failed_boot_is_left_to_a_leader`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -14,3 +14,5 @@ Status: fixed
 | Copies failed their checksums after the kernel had taken one page of an earlier one. | A keeper checked one page in 61 before it built on them. | It also checks every page that has zeros in eight probed words. |
 
 **Tests.** The last five in `tests/sim/test_copies.py`, and the last two in `tests/copies/test_keepers.py`.
+
+**Cost.** It was not measured, beyond any figures above.

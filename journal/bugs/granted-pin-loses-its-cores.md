@@ -10,3 +10,5 @@ looked free.
 **Fix.** The demand states the granted pin, which stays reserved.
 
 **Test.** `tests/control/test_pool_limits.py::test_a_granted_pin_stays_reserved_while_its_job_recovers_on_fewer_workers`.
+
+**Cost.** It was not measured, beyond any figures above.

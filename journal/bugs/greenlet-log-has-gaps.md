@@ -8,3 +8,5 @@ Status: fixed
 crashes while the record store is nearly full, and the log now marks that gap.
 
 **Test.** `tests/live/test_logs.py`, and for a full disk `tests/control/test_logs.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -11,3 +11,5 @@ errors that they knew.
 reaper's time limit doubles while calls run out of it.
 
 **Test.** `tests/cloud/test_leaks.py::test_a_reply_that_is_not_ec2s_is_an_outage`, and `tests/cloud/test_reaper.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -10,3 +10,5 @@ Status: fixed
 for and the moment it was seen.
 
 **Test.** `tests/cloud/test_leaks.py::test_a_machine_is_not_aged_by_a_cloud_whose_clock_is_behind_the_controllers`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -14,3 +14,5 @@ machine. Files are staged on disk, so blocks do not wait for them.
 
 **Test.** `tests/faults/test_store_waits.py`, and the tests of store waits in `tests/runtime/test_watchdog.py` and
 `tests/agent/test_machine.py`.
+
+**Cost.** It was not measured, beyond any figures above.

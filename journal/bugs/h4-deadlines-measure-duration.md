@@ -22,3 +22,5 @@ A related find: when two workers dialled each other at once, one could finish th
 own message still behind a handshake. That message now takes the link that is open.
 
 **Test.** `tests/transport/test_slow_lines.py`, `tests/runtime/test_mesh.py`, `tests/runtime/test_watchdog.py`, `tests/control/test_reach.py`.
+
+**Cost.** It was not measured, beyond any figures above.

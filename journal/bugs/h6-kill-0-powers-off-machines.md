@@ -10,3 +10,5 @@ Status: fixed
 a machine by its session. The job now ends only its own worker, and fails by name in the end.
 
 **Test.** `tests/agent/test_processes.py::test_a_job_that_signals_its_process_group_ends_only_its_own_worker`.
+
+**Cost.** It was not measured, beyond any figures above.

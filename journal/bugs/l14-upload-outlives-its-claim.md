@@ -10,3 +10,5 @@ Status: fixed
 an earlier release may have left.
 
 **Test.** `tests/control/test_incarnations.py::test_an_upload_that_made_a_job_is_never_discarded`.
+
+**Cost.** It was not measured, beyond any figures above.

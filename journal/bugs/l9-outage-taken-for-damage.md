@@ -21,3 +21,5 @@ was gone once the right store was back. `test_a_job_waits_with_no_machine_for_co
 
 **Last.** An independent tester (a model) took a job's `Input` away for 50 s, and the job failed at once. `resume` then gave the right answer.
 The job now waits for its input, as `tests/control/test_missing_input.py` shows.
+
+**Cost.** It was not measured, beyond any figures above.

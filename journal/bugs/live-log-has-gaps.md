@@ -12,3 +12,5 @@ That this caused the gaps under load is likely, and not proved.
 name a coordinator go first, and are no longer dropped either. The agent's own limit of 64 KiB a second for each machine stays.
 
 **Test.** `tests/agent/test_outbox.py`.
+
+**Cost.** It was not measured, beyond any figures above.

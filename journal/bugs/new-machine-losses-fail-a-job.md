@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It counts only if an agent that is up says that it could not run a task.
 
 **Test.** `tests/control/test_reach.py::test_machines_that_are_lost_before_the_first_iteration_never_fail_a_job`.
+
+**Cost.** It was not measured, beyond any figures above.

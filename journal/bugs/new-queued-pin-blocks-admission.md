@@ -11,3 +11,5 @@ size that did not fit the quota, and every younger job waited behind it.
 the pin would have been simpler, but a job may have been scaled because it cannot start on fewer workers.
 
 **Test.** `tests/control/test_pool_limits.py`.
+
+**Cost.** It was not measured, beyond any figures above.

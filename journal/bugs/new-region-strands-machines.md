@@ -15,3 +15,5 @@ A typing error then took an edit of `deployment.json`. Now the new region is ask
 A region that the account has disabled counts as none, since no request can end a machine there. Slurm has no such list, so a mistyped `conf` still takes that edit.
 
 **Test.** `tests/cloud/test_leaks.py::test_a_cluster_cannot_leave_a_region_that_has_its_machines`, and the test after it.
+
+**Cost.** It was not measured, beyond any figures above.

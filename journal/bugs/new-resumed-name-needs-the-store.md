@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** The request that takes it out looks once, and marks it only if there is one.
 
 **Test.** `test_a_resumed_job_is_steered_by_name_without_the_store_unless_it_has_a_later_namesake` in `tests/control/test_ended_jobs.py`.
+
+**Cost.** It was not measured, beyond any figures above.

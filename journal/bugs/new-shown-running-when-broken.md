@@ -15,3 +15,5 @@ it may be gone. Its jobs already said that they had not reported; nothing more i
 An inherited attempt that is broken, and has not reported, now shows as `recovering` at once. A job also stays so between the end of the search and its rollback.
 
 **Tests.** Those of `tests/control/test_outages.py` whose names have `is_not_shown`.
+
+**Cost.** It was not measured, beyond any figures above.

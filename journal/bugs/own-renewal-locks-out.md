@@ -10,3 +10,5 @@ Status: fixed
 one and could guess the key.
 
 **Test.** `tests/control/test_rights.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It needs a whole core for each, too.
 
 **Test.** `tests/control/test_requests.py::test_a_size_is_granted_only_on_whole_cores`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -10,3 +10,5 @@ machine's use with its cores, and a machine that takes no new workers counted as
 **Fix.** It takes the machine's cores from the ledger.
 
 **Test.** `tests/scheduler/test_quota.py::test_a_pin_at_the_present_size_gets_its_whole_cores_on_a_machine_that_cannot_be_drained_yet`.
+
+**Cost.** It was not measured, beyond any figures above.

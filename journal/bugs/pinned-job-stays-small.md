@@ -11,3 +11,5 @@ machines could be replaced, they were bought and never used. A job whose request
 is all or nothing.
 
 **Test.** `tests/control/test_pool_limits.py::test_a_pinned_job_that_has_lost_machines_takes_those_that_can_be_replaced`.
+
+**Cost.** It was not measured, beyond any figures above.

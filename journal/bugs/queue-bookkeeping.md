@@ -12,3 +12,5 @@ A submission records the words of its `--after`, and a repeat must have the same
 A pause of the leader, and any gap of over 3 s between leaders, is left out of ages.
 
 **Test.** `tests/control/test_turns.py`
+
+**Cost.** It was not measured, beyond any figures above.

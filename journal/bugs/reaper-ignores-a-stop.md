@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** All code uses `asyncio.timeout`, and the linter forbids the other.
 
 **Test.** `tests/cloud/test_reaper_stops.py`.
+
+**Cost.** It was not measured, beyond any figures above.

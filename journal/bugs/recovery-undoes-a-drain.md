@@ -10,3 +10,5 @@ booting machine had brought it. A job that cannot move then kept the drain from 
 **Fix.** A drained machine is used only while none is booting.
 
 **Test.** `tests/scheduler/test_quota.py::test_a_job_does_not_recover_on_a_drained_machine_whose_replacement_is_booting`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It is served, to those who may read the job.
 
 **Test.** `test_the_contents_of_a_removed_file_are_served` in `tests/control/test_shell.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -10,3 +10,5 @@ Status: fixed
 hold it up for good.
 
 **Test.** `tests/control/test_pool_limits.py::test_a_job_that_will_never_grow_waits_for_its_fixed_size_if_that_can_come`.
+
+**Cost.** It was not measured, beyond any figures above.

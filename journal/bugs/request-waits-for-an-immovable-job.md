@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It is refused, with the reason, once the job runs at another size.
 
 **Test.** `tests/control/test_pool_limits.py::test_a_waiting_request_is_refused_once_its_job_has_to_keep_another_size`.
+
+**Cost.** It was not measured, beyond any figures above.

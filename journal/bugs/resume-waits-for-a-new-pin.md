@@ -10,3 +10,5 @@ Status: fixed
 could not grow later. Our first fix overlooked that, and a second tester saw such a pin refused after a shortage of 8 s.
 
 **Test.** `tests/control/test_saved_work.py::test_a_resumed_job_does_not_wait_for_a_new_pin_that_the_cloud_cannot_serve`.
+
+**Cost.** It was not measured, beyond any figures above.

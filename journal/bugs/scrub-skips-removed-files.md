@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** It also lists the job's documents, and follows those of removed files to their contents. It reads the index of each pack of libraries, and does not write back a document that the job has just deleted.
 
 **Test.** The last two tests of `tests/control/test_scrubbing.py`.
+
+**Cost.** It was not measured, beyond any figures above.

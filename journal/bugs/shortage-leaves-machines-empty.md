@@ -13,3 +13,5 @@ Status: fixed
 **What lost.** Lending the unused parts to policies too. Cores are never taken back, so a large queued job might then never start.
 
 **Tests.** `tests/scheduler/test_shortage.py`.
+
+**Cost.** It was not measured, beyond any figures above.

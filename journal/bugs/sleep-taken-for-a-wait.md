@@ -10,3 +10,5 @@ A step's last poll may be such a one, so the wait ran on into the next step. The
 **Fix.** The end of a step ends any wait. A sleep straight after a wait within a step, or in a program, may still be counted so. The estimate then errs on the low side.
 
 **Test.** `test_time_that_a_block_sleeps_by_itself_counts_towards_its_fixed_size_time_and_uses_no_core` in `tests/launcher/test_machine.py`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -10,3 +10,5 @@ With a Python under `/root`, the test's mounts happen to hide that profile.
 **Fix.** Machines of the local Slurm get its empty home folder.
 
 **Test.** The first of the two, in `tests/cloud/test_contract.py`, failed under Debian's Python while the lock was stale. Both now pass there.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -23,3 +23,5 @@ Those that were read are large enough, and wait for the rest of a job's workers.
 which now took a slot that the wide one needed. So a waiting job keeps the large hosts' odd slots too, while small hosts can be had. No case then had more jobs waiting.
 
 **Test.** `tests/scheduler/test_sizes.py::test_no_host_is_held_for_a_worker_that_does_not_fit_on_it`, and the five after it.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -11,3 +11,5 @@ They only lengthen the pause before the next one, to at most a minute. So the jo
 Counting those too was tried, and broke that promise.
 
 **Test.** `tests/control/test_bad_hosts.py::test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -14,3 +14,5 @@ of an attempt that has ended, which is safe since no later attempt has had a pro
 The audit at first allowed it after a crash too, which a forged history now rules out.
 
 **Test.** `tests/control/test_saved_work.py::test_a_resume_finds_what_a_stop_in_a_store_outage_could_not`.
+
+**Cost.** It was not measured, beyond any figures above.

@@ -13,3 +13,5 @@ workers that it has, unless a machine is preempted. To hold every job still that
 This stayed listed after its fix, since the expected failure's stand-in for the coordinator never made that report.
 
 **Test.** `test_once_its_ranks_have_refused_to_move_no_machine_boots_for_it_until_they_may` in `tests/control/test_unsavable.py`, and `tests/runtime/test_moves.py` for the report.
+
+**Cost.** It was not measured, beyond any figures above.

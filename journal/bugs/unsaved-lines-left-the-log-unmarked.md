@@ -9,3 +9,5 @@ Status: fixed
 **Fix.** A stream's last line leaves its end offset behind, so the gap is marked, with the words "until the next save". The lines themselves return only then. Holding them all would put up to 256 MiB a worker in the leader.
 
 **Test.** `tests/control/test_logs.py::test_a_quiet_ranks_unsaved_line_does_not_leave_a_full_log_unremarked`
+
+**Cost.** It was not measured, beyond any figures above.

@@ -18,3 +18,5 @@ Jobs that 0.4.0 or earlier archived name no owner, so the first leader stores a 
 A cluster whose catalogue was lost before the upgrade has no such list, and took all such jobs. It now takes them all only if they are exactly as many as it misses.
 Otherwise it takes those whose submissions its records still name, and warns of the rest. `--accept-loss` takes the store as it is.
 The tests of old clusters in `tests/control/test_lost_catalogue.py` show this.
+
+**Cost.** It was not measured, beyond any figures above.

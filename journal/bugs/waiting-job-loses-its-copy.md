@@ -19,3 +19,5 @@ The job now gives up the upload, and restarts from its copy.
 
 **Test.** The last four tests of `tests/sim/test_copies.py`, and
 `tests/faults/test_fast_copies.py::test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained`.
+
+**Cost.** It was not measured, beyond any figures above.
