@@ -8,6 +8,6 @@ Status: fixed
 
 **Fix.** The reader also waits for as many bytes as the call reported. No limit or assertion changed, and bytes that never come still fail the test.
 
-**Test.** `tests/snapshot/test_blocking.py`. Run alone, 40 at a time, the old case gave that same wrong checksum in 3 of 200 runs, and the new one in none.
+**Test.** `tests/snapshot/test_blocking.py`. Run alone, 40 at a time, the old case gave that wrong checksum or another short one in 16 of 1,200 runs, and the new one in none.
 
 **Cost.** None: only the test changed.
