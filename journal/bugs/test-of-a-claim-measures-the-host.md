@@ -18,4 +18,7 @@ In the last row the neighbour gets no more than the job, and no order of turns c
 **Fix.** The four cases keep their workload and their bound, and run after the other tests. A second test runs among the others, and demands the same part, 0.7 in 2, of what the two jobs had.
 The shortfall in the first row is [an open bug](claim-is-not-kept-whole.md).
 
+A like test in `tests/launcher/test_machine.py`, of a neighbour that never ends its step, failed once with over 200 runnable processes on 32 cores: 0.91 of the job's CPU time, where it allows 0.8.
+It too keeps its workload and bound, and now runs after the others.
+
 **Test.** `tests/cores/test_shared_machine.py`. The new test fails if eligibility is ignored.

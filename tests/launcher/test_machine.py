@@ -74,6 +74,7 @@ async def test_computing_jobs_share_cores_and_never_deadlock_even_if_whole_cores
     machine.audit_cores()
 
 
+@pytest.mark.alone
 async def test_a_neighbour_that_never_ends_its_step_must_still_give_way(machine):
     await machine.boot(1)
     hog = machine.submit("hog", 1, 0.3, {"blocks": 2, "slow_from": 1, "slow_s": 1e3})
