@@ -46,7 +46,9 @@ def test_it_stops_if_one_worker_has_read_the_file_and_another_replaces_it(tmp_pa
 
 def test_it_stops_if_it_has_read_a_file_that_it_may_have_emptied_but_may_fill_another(tmp_path):
     rank = Job(tmp_path, unnoted=((100, 200),)).ranks[0]
-    rank.append(changed_at(tmp_path / "log", 150, b""), b"first")
+    rank.read(lock := changed_at(tmp_path / "lock", 150, b""))
+    rank.append(lock, b"pid")
+    rank.truncate(lock, 0)
     with pytest.raises(CannotKeepFiles, match="queue"):
         USES["rewrite"](rank, changed_at(tmp_path / "queue", 150, b""))
 

@@ -37,7 +37,9 @@ class Unnoted:
                 self._readers.of(_READ + os.fsencode(path), Maker(0, 0))
                 self._told.add(path)
             case Write(path, _, start, end, unlinked=False) if start < end and path not in self._cleared:
-                self._before_change(path, is_anew=(event.cuts and not start) or not state_of(os.fsencode(path)).size)
+                if (is_anew := event.cuts and not start) or state_of(os.fsencode(path)).size:
+                    self._before_change(path, is_anew)
+                self._cleared.add(path)
             case Rename(old, new):
                 self._before_change(old, is_anew=True)
                 self._before_change(new, is_anew=True)
