@@ -12,7 +12,7 @@ With `2>&1 | tee run.log`, the command's own remarks also changed the log while 
 
 **Cost.** One look at each process's standard input at submission, and when the files come back; the time was not measured.
 
-An independent tester (a model) found two faults in the first version, which are mended. A file that a pipe's reader had only inherited, such as a script's lock, or had open for reading too, counted as output. And a result that the job wrote to the output's own name came back beside it; it is now written into that file, if nothing has been printed there.
+An independent tester (a model) found two faults in the first version, which are mended. A file that a pipe's reader had only inherited, such as a script's lock, or had open for reading too, counted as output. And a result that the job wrote to the output's own name came back beside it; if nothing has been printed there, it is now written into that file or replaces it, as the job did.
 
 **Still open.** A script that reads that file, or moves it, has the version that was shipped, without the output. Withholding the file would fail right scripts that only `tar` or move the folder, so that was not built.
 

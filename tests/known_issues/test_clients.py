@@ -8,6 +8,7 @@ import pytest
 from ebbtide.client import RefusedError
 from ebbtide.client.splicer import Splicer
 from ebbtide.job.loading import first_build
+from tests.conftest import run_command
 from tests.control.test_logs import LINES, STDOUT, LogChunk, Printout
 from tests.control.world import World
 from tests.job.test_projects import JOB
@@ -77,3 +78,10 @@ def test_the_files_that_a_users_own_generator_will_seek_are_shipped(tmp_path):
     top = "import pathlib\nFILES = (path for folder in ['data'] for path in pathlib.Path(folder).glob('*'))"
     write(tmp_path, {"data/a": "", "job.py": JOB.format(top)})
     expect(tmp_path / "data/a" in first_build.build(f"{tmp_path}/job.py:Solver", [], {})[0].files, "it stays behind")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="nothing shows what a file in TMPDIR was made from")
+def test_an_input_that_a_failed_job_has_unpacked_in_tmpdir_is_kept(shared_cluster, tmp_path):
+    write(tmp_path, {"in.gz": "mesh", "go.sh": "mv in.gz $TMPDIR; cd $TMPDIR; cat in.gz in.gz > in; rm in.gz; exit 3"})
+    run_command("run", "-C", shared_cluster.directory, "-n", 1, "sh", "go.sh", cwd=tmp_path, status=3)
+    expect((tmp_path / "in.gz").exists(), "the only copy was removed")

@@ -462,3 +462,9 @@ def test_a_result_comes_back_to_a_file_that_takes_no_output_though_it_is_open(cl
     line = f"exec 9<> held 8> out; {command} 2>&1 >&8 | cat"
     subprocess.run(line, shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
     assert {path.name: path.read_text() for path in case.iterdir()} == {"held": "job\n", "out": "job\n"}
+
+
+def test_late_output_does_not_spoil_a_result_that_has_replaced_its_file(cluster, case):
+    command = f"{BIN}/ebbtide run -C {cluster.directory} -n 1 sh -c 'echo result > new; mv new out'"
+    subprocess.run(f"({command}; echo late) > out", shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
+    assert (case / "out").read_text() == "result\n"

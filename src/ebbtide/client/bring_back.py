@@ -247,7 +247,7 @@ class _Update:
 
     def _is_staged(self, path: Path) -> bool:
         """Whether the job has moved the file to its TMPDIR, and not within the directory."""
-        return bool(self._staged & {path, _version(path)[2:]}) and path not in self._origins.values()
+        return path in self._staged or (_version(path)[2:] in self._staged and path not in self._origins.values())
 
     def _open(self, folder: Path) -> None:
         """The job may have made a shipped folder writable for a while, or have written to a file in it."""
@@ -306,8 +306,10 @@ class _Update:
                         self._outcome.remarks.append(self._kept(path, "the job's version is the same"))
                     return
                 is_unwritten = place in self._folder.outputs and self._folder.versions.get(place) == _version(place)
-                if is_over_a_file and is_unwritten:  # the job has written it by name, and it must stay the same file
-                    return overwrite(place, draft)
+                if is_over_a_file and is_unwritten:  # later output follows only if the job has written in place
+                    if entry.origin and self._local(os.fsdecode(entry.origin)) == place:
+                        return overwrite(place, draft)
+                    return os.replace(draft, place)
                 if is_secret and not os.path.lexists(old := place.with_name(f".{place.name.lstrip('.')}.{self._job}")):
                     place.rename(old)  # the job may have moved its folder, and has had no copy to keep there
                     self._outcome.remarks.append(f"the job replaced {self._shown(place)}; the old one is {old.name}")
