@@ -369,4 +369,4 @@ def test_a_deleted_job_in_an_older_store_does_not_stand_for_one_that_is_missing(
             world.submit_uploaded("nightly")
         world.blobs.objects = tuesday
         lose_catalogue(world)
-        assert listed(world) == [new]
+        assert listed(world) == [new] and not world.core.archiver.record.sought

@@ -15,6 +15,7 @@ from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import SUBMISSION, serving
+from tests.control.test_archive import archive, delete, ended
 
 
 @pytest.mark.parametrize("restored", [["records"], ["blobs"], ["records", "blobs"]])
@@ -92,14 +93,24 @@ def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
     assert marks.copied_at(DirectorySpec(str(tmp_path / "copy")), "test") > made_at
 
 
+async def warns_of(rig, words):
+    async with asyncio.timeout(30):
+        while not any(words in one for one in (await rig.ok("GET", "/health"))["warnings"]):
+            await asyncio.sleep(0.02)
+
+
 async def test_no_job_starts_under_them(tmp_path):
     """It may have completed since, or have later checkpoints, which a new attempt would delete."""
     async with serving(tmp_path) as rig:
+        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+        await rig.ok("POST", "/v1/jobs/plume/cancel")
+        await rig.job(lambda status: status["state"] == "cancelled")
         await rig.stop(rig.leader.name)
         marks.mark_regardless(rig.leader.blobs, "test")
         marks.note_term(open_blobs(rig.leader.blobs), "test", 100, [])
         await rig.start(rig.leader, leading=True)
-        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+        await warns_of(rig, "are older")
+        await rig.ok("POST", "/v1/jobs/plume/resume")
         await rig.job(lambda status: not status["workers"] and "of different times" in status["reason"])
 
 
@@ -121,12 +132,11 @@ async def test_records_from_earlier_in_the_same_leader_term_are_warned_of(tmp_pa
         shutil.rmtree(tmp_path / "records")
         snapshot.rename(tmp_path / "records")
         await rig.start(rig.leader, leading=True)
-        while not any("are older" in one for one in (await rig.ok("GET", "/health"))["warnings"]):
-            await asyncio.sleep(0.02)
+        await warns_of(rig, "are older")
 
 
-@pytest.mark.parametrize("is_new_copy", [False, True])
-async def test_no_job_starts_in_the_folder_that_a_missing_mount_shows(is_new_copy, tmp_path, monkeypatch):
+@pytest.mark.parametrize("case", ["it has gone back", "a new copy", "no job has changed"])
+async def test_no_job_starts_in_the_folder_that_a_missing_mount_shows(case, tmp_path, monkeypatch):
     async def counted(more_than):
         while (count := max(marks.terms_in(open_blobs(rig.leader.blobs), "test").values(), default=0)) <= more_than:
             await asyncio.sleep(0.02)
@@ -144,16 +154,31 @@ async def test_no_job_starts_in_the_folder_that_a_missing_mount_shows(is_new_cop
         await restart(lambda: shutil.copytree(store.rename(under), store))
         count = await counted(count)
         await restart(lambda: None)
-        await counted(count)
-        await restart(lambda: store.rename(disk) and (shutil.copytree if is_new_copy else shutil.move)(under, store))
-        if not is_new_copy:
-            while not any("is older" in one for one in (await rig.ok("GET", "/health"))["warnings"]):
-                await asyncio.sleep(0.02)
-        await rig.ok("POST", "/v1/jobs", SUBMISSION)
-        if not is_new_copy:
-            await rig.job(lambda status: "of different times" in status["reason"])
+        count = await counted(count)
+        if case != "no job has changed":
+            await rig.ok("POST", "/v1/jobs", SUBMISSION)
+            count = await counted(count)
+        put_back = shutil.copytree if case == "a new copy" else shutil.move
+        await restart(lambda: store.rename(disk) and put_back(under, store))
+        if case == "it has gone back":
+            await warns_of(rig, "is older")
+            assert (await rig.ask("POST", "/v1/jobs", SUBMISSION))[0] == 409
             await restart(lambda: store.rename(under) and disk.rename(store))
-        await rig.job(lambda status: status["state"] == "running")
+        await counted(count)
+        await rig.ok("POST", "/v1/jobs", SUBMISSION)
+
+
+def test_nothing_is_archived_or_erased_while_the_stores_differ_in_age(world):
+    archive(world, deleted := ended(world))
+    job = ended(world)
+    world.core.set_stores_differ(world.now, True)
+    before = dict(world.blobs.objects)
+    delete(world, deleted)
+    world.run(100)
+    assert world.blobs.objects == before and job in world.core.jobs
+    world.core.set_stores_differ(world.now, False)
+    archive(world, job)
+    assert not world.blobs.keys(f"jobs/{deleted}/")
 
 
 @pytest.mark.parametrize("has_begun", [False, True])

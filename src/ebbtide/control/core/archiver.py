@@ -247,21 +247,23 @@ class Archiver:
             self._ready, self._leaving = self._ready | self._leaving, {}
             self._in_flight, self._retry_at = None, now + RETRY_S
 
-    def advance(self, now: float, erasing: Iterable[str], older: FindOlderJobs) -> None:
+    def advance(self, now: float, erasing: Iterable[str], older: FindOlderJobs, only_lists: bool) -> None:
         """Call it only within a step, since it seals the outbox. `erasing` are deleted jobs that may have objects."""
         if self._updated:
             self._record_update(now, self._updated)
-        self.sweeps.advance(now, older)
-        self._collect(now)
+        if not only_lists:
+            self.sweeps.advance(now, older)
+            self._collect(now)
         if self._in_flight or now < self._retry_at:
             return
-        waiting = len(self._ready) + len(self._tombstones)
+        waiting = 0 if only_lists else len(self._ready) + len(self._tombstones)
         if self._damaged:
             missing = 0 if self.record.accepts_loss else self.totals.jobs + self.record.missing
             root = structs.replace(self.record.root, page=None)
             empty = structs.replace(self.record, root=root, totals=Totals(), first_ended_at=None, missing=missing)
-            sought = () if self.record.accepts_loss else (*self.record.sought, *filter(None, [self.record.last_key]))
-            self._rebuild(now, structs.replace(empty, last_key="", sought=tuple(dict.fromkeys(sought))), erasing)
+            # A catalogue that lacks a sought job was made from an older store, and its last job may be a deleted one.
+            sought = () if self.record.accepts_loss else self.record.sought or (self.record.last_key,)
+            self._rebuild(now, structs.replace(empty, last_key="", sought=tuple(filter(None, sought))), erasing)
         elif (self.record.least_missing or self.record.unlisted) and now >= self._search_at:
             self._rebuild(now, self.record, erasing)
         elif waiting >= JOBS_AN_UPDATE or (waiting and now >= self._updated_at + _UPDATE_EVERY_S):

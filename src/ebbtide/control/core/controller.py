@@ -305,8 +305,12 @@ class Controller:
             if job.restarts.awaits_checkpoint and not job.may_be_half_copied:
                 recovery.end_wait(job)
 
+    @property
+    def stores_differ(self) -> bool:
+        return self._context.store.differs
+
     def set_stores_differ(self, now: float, differ: bool) -> None:
-        """While either store is older than the other, no job starts: it could repeat, hide or delete later work."""
+        """While either store is older than the other, no job starts, is taken, is archived or is erased."""
         if differ != self._context.store.differs:
             self._context.store.differs = differ
             self.planner.request_pass()
@@ -448,8 +452,9 @@ class Controller:
             self._lose_machine(now, machine)
         for machine in actions.power_off:
             self.agents.release(machine)
-        self.archiver.advance(now, self.retention.erasing, self._older_jobs)
-        self.retention.advance(now, self._older_jobs)
+        self.archiver.advance(now, self.retention.erasing, self._older_jobs, only_lists=self.stores_differ)
+        if not self.stores_differ:
+            self.retention.advance(now, self._older_jobs)
         self.storage.advance(now)
         self._store_request_ended = False
         if not self._roll_calls.holds_orders(now):

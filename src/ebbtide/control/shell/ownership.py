@@ -59,7 +59,7 @@ class Ownership:
         self._settings = settings
         self._blobs = blobs
         self._health = health
-        self._owner = OwnerRecord()
+        self._owner, self._seen = OwnerRecord(), (0.0, 0)
 
     async def load(self, leadership: Leadership) -> dict[str, bytes]:
         """The records that a leader may start from. Raises `RecordsError` if there are none such."""
@@ -119,6 +119,7 @@ class Ownership:
                     await apply(partial(core.set_stores_differ, differ=is_outdated))
                     self._health.warn("age", _OUTDATED if is_outdated else None)
                 elif not is_outdated and (progress := _progress(core)) != counted:  # a term can last for months
+                    self._owner = structs.replace(self._owner, seen=self._seen)  # a store that lacks this is older
                     await self._count_term(leadership, regardless=True)
                     counted = progress
                 if not is_outdated:  # or else no job gives up a checkpoint, which a later one may have replaced
@@ -150,9 +151,8 @@ class Ownership:
         """Whether the checkpoint store has gone back, as to the folder under a mount point. A new copy has not."""
         found = await asyncio.to_thread(marks.terms_in, self._blobs, self._settings.deployment)
         (seen_at, seen), count = self._owner.seen, max(found.values(), default=0)
-        if not (is_older := 0 < count < seen and marked_at <= seen_at and not is_accepted):
-            self._owner = structs.replace(self._owner, seen=(marked_at, count))  # recorded with the next count
-        return is_older
+        self._seen = marked_at, count
+        return 0 < count < seen and marked_at <= seen_at and not is_accepted
 
     async def _count_term(self, leadership: Leadership, regardless: bool) -> bool:
         """False if the checkpoint store has had a leader of which the records know nothing."""

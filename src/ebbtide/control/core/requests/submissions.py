@@ -54,6 +54,8 @@ class Submissions:
             raise key_reused(key, other.action)
         if job_id(key) in core.retention.erasing:
             raise BusyError(f"the job that the key {key!r} made before is still being deleted")
+        if core.stores_differ:
+            raise ConflictError("the records and the checkpoint store are of different times; see `ebbtide services`")
         if core.archiver.record.least_missing and (core.keys.has_made_job(key) or core.keys.may_be_forgotten(key)):
             made = f"{'has' if core.keys.has_made_job(key) else 'may have'} made a job before"
             raise ConflictError(f"the key {key!r} {made}, which may be among the {core.archiver.warning}")
