@@ -9,9 +9,11 @@ Status: partly fixed
 
 **Fix.** Within seconds of a job's stop, the leader records how many such objects it has. In a store that has been copied since, a resumed job waits until as many are there, or until it is resumed again.
 
+At first that second resume counted even before the store had been asked, and also ended the [check for changes since a backup](restored-job-repeats-an-outside-change.md), as another tester showed. It now does neither.
+
 **Cost.** The count comes from a listing that was made already. In a copied store, such a job starts up to 2 s later.
 
 **Still open.** Nothing is counted if the controller stops before that listing, as after a crash or a quick `down --now`, or if an earlier release stopped the job. To cover a crash, every change of an outside file
 would have to wait for the leader's commit, and jobs could no longer run on without a controller.
 
-**Tests.** The last of `tests/control/test_copied_store.py`; for the open part, `tests/known_issues/test_half_copied_store.py`.
+**Tests.** `test_a_resumed_job_waits_until_a_copy_has_brought_what_is_known_of_its_outside_files`; for the open part, `tests/known_issues/test_half_copied_store.py`.

@@ -251,7 +251,9 @@ def test_a_resumed_job_waits_until_a_copy_has_brought_what_is_known_of_its_outsi
         world.core.store_arrived(world.now)
     world.blobs.delete([key])
     world.run(1)
-    resume(world, job)
+    for _ in range(2):  # nobody knows yet that anything is missing
+        with world.restoring(job):
+            world.commands.resume(world.now, world.key(), job)
     if then == "a takeover":
         world.run(1)
         world.take_over()
@@ -261,3 +263,4 @@ def test_a_resumed_job_waits_until_a_copy_has_brought_what_is_known_of_its_outsi
         assert not world.tasks(job) and "files outside its directory" in world.status(job).reason
         resume(world, job) if then == "another resume" else world.blobs.put(key, [b"it has come"])
     world.until(lambda: world.status(job).state == "running", 100)
+    assert bool(world.core.jobs[job].tasks.record.unnoted) == (then != "it was no copy")

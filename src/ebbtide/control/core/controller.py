@@ -260,13 +260,11 @@ class Controller:
                 case store_requests.FindOutsideObjects():
                     self._given_up.done(now)
                     job = _by_full_id(self.active, request.job)
-                    if (
-                        job
-                        and isinstance(outcome, store_requests.Usage)
-                        and outcome.outside_objects >= job.record.outside_objects
-                    ):
-                        recovery.end_wait(job)
-                        self._given_up.done(-math.inf)  # `resume --all` may have many more
+                    if job and isinstance(outcome, store_requests.Usage):
+                        job.restarts.lacks_outside_objects = outcome.outside_objects < job.record.outside_objects
+                        if not job.restarts.lacks_outside_objects:
+                            recovery.end_wait(job)
+                            self._given_up.done(-math.inf)  # `resume --all` may have many more
                 case store_requests.Measure():
                     self.storage.done(now, outcome)
                 case store_requests.ListUnneeded() | store_requests.DeleteKeys():
