@@ -46,6 +46,8 @@ ON_FLOATING = {
     "freeze_floating": ("floating", "pause_machine"),
 }
 ON_CLAIMS = "takeover_at_claim"
+PAUSE = "pause_contested"
+CONTEST_S = 10.0  # the longest that the other lanes wait for a holder to lose its core
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
@@ -56,6 +58,8 @@ HEAVY_S = 60.0  # after the opening, its Python job stops computing, and leaves 
 NARROW, WIDE = 4, 12  # a long job's fixed size in the opening, and the size at which it gains time on that
 FIRST_SLACK_S = 50.0  # of policy time, which is more than most starts take
 SHARING_ACTIONS = ("read a job's files", "read a job's printed lines")
+
+Workers = dict[int, tuple[str, TaskView]]  # by process id, each with its job
 
 
 def with_sharing_jobs(others: DrawPlan) -> DrawPlan:
@@ -219,9 +223,15 @@ class CoreStorm(Storm):
         self._tables: dict[str, CoreTable] = {}  # by machine
         self._struck: Counter[str] = Counter()  # by job
         self._spared_until: dict[str, float] = {}  # by job or machine
-        self._has_lost_a_core = False
-        on_cores = partial(self._on_cores, ON_CORES), self._on_claims, partial(self._on_cores, ON_FLOATING)
-        return [*on_cores, self._on_contested]
+        self._has_lost_a_core = Event()
+        on_floating = partial(self._on_cores, ON_FLOATING)
+        self._first_lanes = on_floating, self._on_contested
+        return [partial(self._on_cores, ON_CORES), self._on_claims, *self._first_lanes]
+
+    def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
+        if lane not in self._first_lanes:  # a core is taken only while two jobs run on, which other faults soon end
+            self._has_lost_a_core.wait(CONTEST_S)
+        super()._repeat(lane, draw)
 
     def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
         """The opening's jobs soon lose their slack. So until each kind has struck, only the victim is given rest."""
@@ -230,7 +240,9 @@ class CoreStorm(Storm):
         (state, fault), for_s = faults[what], draw.choice([0.3, 1.0, 2.0, 6.0])
         on_machine = fault in ("pause_machine", "kill_agent")
         with self._skip_if_down():
-            if found := self._find_worker(state, draw, on_machine):
+            resting = {name for name, until in self._spared_until.copy().items() if until > time.monotonic()}
+            tasks, tables = self._candidates(state, resting, on_machine)
+            if found := tasks.get(_await_worker(state, tables, set(tasks), draw)):
                 (job, task), rest_s = found, draw.uniform(2.0, 10.0)
                 self._strike(what, fault, job, task, for_s)
                 self._struck[job] += 1
@@ -238,20 +250,23 @@ class CoreStorm(Storm):
                 self._over.wait(rest_s if all(injected[kind] for kind in faults) else 0.0)
 
     def _on_contested(self, draw: random.Random) -> None:
-        """A paused holder loses its core only if no other comes free for the waiter. So the lane tries until then."""
-        if self._has_lost_a_core:
+        """A paused holder loses its core only if no other comes free. So its job's other holders are paused too."""
+        if self._has_lost_a_core.is_set():
             self._over.wait()
             return
         with self._skip_if_down():
-            at, found = time.time(), self._find_worker("contested", draw)
-            if found and self._injector.task("pause_worker", *found, 1.0, name="pause_contested"):
-                self._besides.append("pause_contested")
+            at, (tasks, tables) = time.time(), self._candidates("contested", set(), on_machine=True)
+            if pid := _await_worker("contested", tables, set(tasks), draw):
+                job, machine = tasks[pid][0], tasks[pid][1].machine
+                for holder in _workers_by_state(self._tables[machine])["holder"] & tasks.keys():
+                    if tasks[holder][0] == job and self._injector.task("pause_worker", *tasks[holder], 1.0, name=PAUSE):
+                        self._besides.append(PAUSE)
                 self._over.wait(1.0)
-                self._has_lost_a_core = bool(_cores_taken(self._injector, at))
+                if _cores_taken(self._injector, at):
+                    self._has_lost_a_core.set()
 
-    def _find_worker(self, state: str, draw: random.Random, on_machine: bool = False) -> tuple[str, TaskView] | None:
-        """A job that shares cores, and a worker of it in this state. It leaves out those that are resting."""
-        resting = {name for name, until in list(self._spared_until.items()) if until > time.monotonic()}
+    def _candidates(self, state: str, resting: set[str], on_machine: bool) -> tuple[Workers, list[CoreTable]]:
+        """The workers of jobs that share cores and could be in this state, and their machines' tables."""
         sharing = [job for job in self._client.jobs(["running"]) if job.claim is not None]
         jobs = [job.id for job in sharing if job.name.startswith(NAME_PREFIX) == (state == "floating")]
         jobs = [job for job in jobs if on_machine or job not in resting]
@@ -262,8 +277,8 @@ class CoreStorm(Storm):
         for pid, (_, task) in tasks.items():
             if task.machine not in self._tables and (table := _table_of(pid)):
                 self._tables[task.machine] = table
-        tables = [self._tables[name] for name in {task.machine for _, task in tasks.values()} & self._tables.keys()]
-        return tasks.get(_await_worker(state, tables, set(tasks), draw))
+        machines = {task.machine for _, task in tasks.values()} & self._tables.keys()
+        return tasks, [self._tables[name] for name in machines]
 
     def _strike(self, what: str, fault: str, job: str, task: TaskView, for_s: float) -> None:
         if fault not in ("kill_worker", "kill_agent"):

@@ -39,7 +39,7 @@ def idle_storm(kind):
     """A storm whose lanes are left for the test to run."""
     injector = mock.Mock(injected=Counter())
     injector.cluster.config.replicated = False
-    with mock.patch.object(Storm, "_repeat"):
+    with mock.patch.object(kind, "_repeat"):
         (storm := kind(injector, 0, 1, local=True, blackout_every=0, gap_s=0)).heal()
     storm._over = mock.Mock(**{"wait.return_value": False})
     return storm, injector
