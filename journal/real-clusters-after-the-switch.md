@@ -207,3 +207,4 @@ The host had two to eight runnable threads to a core. No answer that was checked
 | 9321 | `--sharing` | with those changes | about 230 | 2 | 16 GiB | **failed,** and was ended by hand: [another program took a dead controller's port](bugs/stranger-on-a-port-fails-calls.md). No holder had lost its core either, since the faults began before the long jobs were neighbours. So the opening now waits for that. |
 | 9322 | `--sharing` | f092c978 | about 30 | 0 | | **ended** by hand. The opening had taken jobs in mid-move for neighbours, so no worker was waiting for a core when the faults began. |
 | 9323 | `--sharing` | with that mended | about 25 | 0 | | **ended** by hand. The Python job had stopped sharing again while the long jobs became neighbours. So the computing jobs now start last. |
+| 9324 | `--sharing` | 7f4a10d0 | 367 | 31 | 23 GiB | **failed:** [four keys of deleted jobs were still listed](bugs/garage-lists-deleted-keys.md). It met its coverage as then counted, and the audit held on 158,886 facts. But holders lost cores only in the opening, which no longer counts. So that lane now goes first. |

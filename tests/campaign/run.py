@@ -17,6 +17,7 @@ from ebbtide.control.settings import StoredSettings
 from ebbtide.fabric.library import library_folder
 from ebbtide.lab.audit import Verdict
 from ebbtide.store.backends import open_blobs
+from ebbtide.store.marks import holds
 from tests.campaign.clients import Clients, draw_plan
 from tests.campaign.injector import SLOTS, Injector
 from tests.campaign.large_state import MigrationStorm, draw_large_plan, up_on_several_addresses
@@ -135,7 +136,12 @@ def undeleted_objects(cluster: Cluster, deleted: set[str]) -> list[str]:
     blobs = open_blobs(msgspec.json.decode(settings, type=StoredSettings).blobs)
     stored = blobs.keys("jobs/")
     left = {job: [key for key in stored if key.startswith(f"jobs/{job}")] for job in deleted}
-    return [f"the deleted job {job} still stores {len(keys)} objects: {keys[:3]}" for job, keys in left.items() if keys]
+    return [
+        f"the deleted job {job} still lists {len(keys)} objects, and {sum(holds(blobs, key) for key in keys)} "
+        f"of them can be read: {keys[:3]}"
+        for job, keys in left.items()
+        if keys
+    ]
 
 
 def unadopted(injector: Injector) -> list[str]:

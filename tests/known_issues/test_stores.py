@@ -1,7 +1,8 @@
 """Faults of the stores that are still open."""
 
 import os
-from contextlib import suppress
+import sqlite3
+from contextlib import closing, suppress
 
 import boto3
 import pytest
@@ -19,6 +20,7 @@ from tests.conftest import copy_of
 from tests.known_issues.shown import Shown, expect
 from tests.rank import jobs
 from tests.sim.world import World
+from tests.store.rig import PATIENCE_S, eventually
 from tests.store.test_garage_nodes import through
 from tests.store.test_garage_under_load import NEVER_S, garage, writes_are_held_by  # noqa: F401
 from tests.store.test_images import Saves, library, noise, rank_of
@@ -128,3 +130,16 @@ def test_an_emptied_node_is_not_sent_the_rows_of_deleted_objects(garage):  # noq
     garage.ready()
     rows = disk_state.object_rows(garage.members[2].data, "job/", "job/")
     expect(len(rows) == 1, f"it waited for {len(rows)} rows, of one stored object")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="each node leaves out its deletions before listings are merged")
+def test_a_deleted_key_is_not_listed_though_one_garage_node_has_missed_the_deletion(garage):  # noqa: F811
+    blobs, data = through(garage, 2), garage.members[2].data
+    blobs.put("job/deleted", [b"x"])
+    eventually(lambda: disk_state.has_object(data, "job/deleted"), "the node has the object")
+    with closing(sqlite3.connect(data / disk_state.DATABASE, PATIENCE_S, isolation_level=None)) as database:
+        rows = database.execute("SELECT v, k FROM tree_object_COLON_table").fetchall()
+        blobs.delete(["job/deleted"])
+        for _ in range(50):  # the deletion may reach this node late, and the nodes may still be comparing their tables
+            database.executemany("UPDATE tree_object_COLON_table SET v = ? WHERE k = ?", rows)
+            expect(blobs.keys("job/") == [], "the deleted key is listed")
