@@ -5,6 +5,7 @@ import signal
 import sys
 
 import pytest
+from msgspec import structs
 
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.tracer import Tracer
@@ -90,6 +91,20 @@ async def test_a_kill_from_outside_during_a_save_is_not_saved(mode):
         await run.move()
         await run.finish()
         assert run.rank.outside_kill is None
+
+
+async def test_a_signal_from_an_older_image_is_not_dropped_as_a_strangers(mode):
+    code = PENDING.format(send="os.kill(helper, signal.SIGTERM)")
+    async with Run(sys.executable, "-c", PRELUDE + code, mode=mode) as run:
+        await run.until_printed()
+        await run.move(as_older)
+        await run.move()
+        await run.move()
+        assert int((await run.finish()).split()[-1]) == signal.SIGTERM
+
+
+def as_older(image):
+    return structs.replace(image, head=image.head.replace(b"has_only_own_signals", b"an_unknown_field_now"))
 
 
 async def test_a_kill_of_a_helper_that_the_tracer_has_yet_to_meet_is_from_outside(mode, monkeypatch):

@@ -162,6 +162,7 @@ class ProcessNotes(Struct):
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
     kept_in_proc: set[tuple[int, str]] = set()  # descriptors for whose closing the last freeze waited in vain
     heeds_timeouts: bool = False  # see `interrupted`
+    has_unjudged_signal: bool = False  # from an older image, which does not say whose it is; so none is dropped
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length

@@ -241,8 +241,10 @@ def _signals(tree: Tree, tasks: list[Task], process: Process) -> None:
     for task, thread in zip(tasks, process.threads, strict=True):
         tree.own_kills.on_death_signal(task, thread.death_signal)
     for info in [*process.pending_signals, *(info for thread in process.threads for info in thread.pending_signals)]:
-        if process.has_only_own_signals and own_kills.ENDING_MASK >> info[0] - 1 & 1:
-            tree.own_kills.expect(leader.pid, info[0])
+        if own_kills.ENDING_MASK >> info[0] - 1 & 1:
+            leader.process.has_unjudged_signal = not process.has_only_own_signals
+            if process.has_only_own_signals:
+                tree.own_kills.expect(leader.pid, info[0])
     ids = [task.tid if tree.plain else thread.id for task, thread in zip(tasks, process.threads, strict=True)]
     if action := process.signal_actions.get(signal.SIGTRAP):
         stub.call(leader, "rt_sigaction", signal.SIGTRAP, action, 0, 8)
