@@ -12,7 +12,7 @@ The user puts the file back or touches it, and resumes. A job that starts `--fro
 We first took the mark's `ctime`. A tester (a model) showed that `chown -R` or a backup by hard links then stopped right jobs, so a folder's mark is now dated by its birth, where the file system keeps that.
 
 A restore by a rename, `rsync`, a volume's snapshot or Garage's disks keeps the mark's time. So the leader also keeps the count of leaders and of jobs' progress in a file of its user's home, which no backup of the cluster has (`store/witness.py`).
-A count there that is above both stores' shows a restore, whatever its means, and the span then reaches to that leader's start. On a cluster, the tester's four jobs now stop by name after a rename too. A file that is empty now counts too, if the job opens it to read and then empties, replaces or removes it. That also stops a job which does so with an empty lock file. At first so did a plain write, as an independent tester (a model) showed.
+A count there that is above both stores' shows a restore, whatever its means, and the span then reaches to that leader's start. A count from before the last known restore is passed over, since a later failover to its host stopped a right job, as an independent tester (a model) showed. On a cluster, the tester's four jobs now stop by name after a rename too. A file that is empty now counts too, if the job opens it to read and then empties, replaces or removes it. That also stops a job which does so with an empty lock file. At first so did a plain write, as an independent tester (a model) showed.
 
 **Cost.** The links' version rose to 9, and the record `owner` has a new field. A move of the store looks like a restore, so a job then also stops over a file that others changed between its last save and the move. The reads of such a job are traced from then on.
 The leader writes one small file under `~/.local/state/ebbtide` as it starts, and at most every 5 s while jobs progress. `down --erase` removes it on its own host.

@@ -1,6 +1,6 @@
 # Private mode misses a write through another hard link
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent tester (a model). With no shared folder, rank 0 made a hard link to a shipped file and wrote by the new name. Rank 1 then read the old contents by the first name, and the job completed.
 
@@ -16,4 +16,8 @@ At first each such call looked at all of the file's names, and an independent te
 A rank lists its whole tree once on each worker, if it uses a file that has several names.
 A job in which one rank sets the times of its link, or locks it, and another uses that file now goes on in shared mode, or with no shared folder stops by name.
 
+**Left.** An independent tester (a model) found 4 of 23 sequences still wrong, against 16 before. One block links a file, and in a later step another gives it a new name, takes the first away, and writes into it. The two ranks' notes then have no name in common.
+Each file would have to keep its earlier names through saves and moves, for which there was no time. To count the rename itself would stop every job that only moves an old input aside.
+
 **Test.** `test_a_rank_needs_a_file_that_another_has_written_through_a_new_link` and the next three, in `tests/directory/test_private_mode.py`. The tester's program now stops by name.
+What is left is in `tests/known_issues/test_private_directories.py`.

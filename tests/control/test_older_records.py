@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import shutil
 import sqlite3
 import subprocess
@@ -11,7 +12,7 @@ from contextlib import closing
 import pytest
 
 from ebbtide.control.core.controller import Controller
-from ebbtide.store import marks
+from ebbtide.store import marks, witness
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import SUBMISSION, serving
@@ -77,7 +78,11 @@ async def test_a_restore_that_only_renames_the_backup_is_noticed_for_good(is_res
         for folder in folders if is_restored else ():
             shutil.rmtree(folder)
             folder.with_suffix(".backup").rename(folder)
-        assert ((until := await lead()) > stopped_at) == is_restored
+        until = await lead()
+        assert (until > stopped_at) == is_restored
+        assert await lead() == until
+        witness.note_count(path := witness.path_of("test", rig.leader.blobs), 1000)
+        os.utime(path, (until - 1, until - 1))  # as on a host that has last led before that restore or copy
         assert await lead() == until
 
 

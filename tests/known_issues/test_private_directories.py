@@ -43,3 +43,13 @@ def test_a_block_needs_a_file_that_it_holds_open_across_a_message_though_it_has_
         job.ranks[1].write("turn", b"new")
         received.append(1)
         assert held.read() == b"new" or job.clash()
+
+
+@pytest.mark.xfail(reason="a write is noted only under the file's present names", strict=True, raises=AssertionError)
+def test_a_rank_needs_a_file_that_it_has_linked_and_that_another_has_renamed_and_written(tmp_path):
+    job = Job(tmp_path, "private", shipped={"field": b"old"})
+    job.ranks[0].link("field", "alias")
+    job.step()
+    job.ranks[1].rename("field", "renamed")
+    job.ranks[1].overwrite("renamed", b"new")
+    assert job.ranks[0].read("alias") == b"new" or job.clash()

@@ -17,9 +17,10 @@ def folder_of(deployment: str) -> Path:
     return Path("/", os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "ebbtide", deployment)
 
 
-def count_in(path: Path) -> int:
+def count_in(path: Path, since: float) -> int:
+    """One that was written before the last known restore says nothing new."""
     with suppress(OSError, ValueError):
-        return int(path.read_bytes())
+        return int(path.read_bytes()) if path.stat().st_mtime > since else 0
     return 0
 
 

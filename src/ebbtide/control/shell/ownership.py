@@ -115,7 +115,7 @@ class Ownership:
                         self._owner = structs.replace(self._owner, first_folder=folder)
                     has_twin = folder != self._owner.first_folder
                 if is_outdated is None:
-                    is_outdated = not await self._count_term(leadership, regardless=not knows_its_jobs)
+                    is_outdated = not await self._count_term(leadership, not knows_its_jobs, copied_at)
                     await apply(partial(core.set_stores_differ, differ=is_outdated))
                     self._health.warn("age", _OUTDATED if is_outdated else None)
                 elif not is_outdated and (progress := _progress(core)) != counted:  # a term can last for months
@@ -154,13 +154,14 @@ class Ownership:
         self._seen = marked_at, count
         return 0 < count < seen and marked_at <= seen_at and not is_accepted
 
-    async def _count_term(self, leadership: Leadership, regardless: bool) -> bool:
+    async def _count_term(self, leadership: Leadership, regardless: bool, copied_at: float = math.inf) -> bool:
         """False if the checkpoint store has had a leader of which the records know nothing."""
         name = self._settings.deployment
         found = await asyncio.to_thread(marks.terms_in, self._blobs, name)
         if (last := max([self._owner.terms, *found.values()])) > self._owner.terms and not regardless:
             return False
-        if await asyncio.to_thread(witness.count_in, path := witness.path_of(name, self._settings.blobs)) > last:
+        path = witness.path_of(name, self._settings.blobs)
+        if await asyncio.to_thread(witness.count_in, path, max(copied_at, self._owner.restored_at)) > last:
             self._owner = structs.replace(self._owner, restored_at=time.time())
         self._owner = structs.replace(self._owner, terms=last + 1)
         await leadership.commit({OWNER: stored.encode(self._owner)})
