@@ -39,15 +39,17 @@ ON_CORES = {
     "kill_holder": ("holder", "kill_worker"),
     "pause_holder": ("holder", "pause_worker"),
 }
+# The pauses come first, since a job that has been rolled back may never float again.
 ON_FLOATING = {
-    "kill_floating_rank": ("floating", "kill_rank"),
     "pause_floating": ("floating", "pause_worker"),
-    "kill_floating": ("floating", "kill_worker"),
     "freeze_floating": ("floating", "pause_machine"),
+    "kill_floating_rank": ("floating", "kill_rank"),
+    "kill_floating": ("floating", "kill_worker"),
 }
 ON_CLAIMS = "takeover_at_claim"
 PAUSE = "pause_contested"
-CONTEST_S = 10.0  # the longest that the other lanes wait for a holder to lose its core
+CONTEST_S = 10.0  # the longest that the other lanes wait for a lost core, and for each fault on floating ranks
+FLOATING_REST_S = 1.0  # after a pause, and less than it takes for a paused worker to be given up
 AIMED_AT_SHARING = (*ON_CORES, *ON_FLOATING, ON_CLAIMS)
 LONG_LANES = 3  # of jobs with default limits, which outlast most of the faults
 OPENING_S = 180.0  # at most, for each stage of the opening
@@ -229,9 +231,14 @@ class CoreStorm(Storm):
         return [partial(self._on_cores, ON_CORES), self._on_claims, *self._first_lanes]
 
     def _repeat(self, lane: Callable[[random.Random], None], draw: random.Random) -> None:
-        if lane not in self._first_lanes:  # a core is taken only while two jobs run on, which other faults soon end
-            self._has_lost_a_core.wait(CONTEST_S)
+        """The first lanes need the opening's jobs to run on, which other faults soon end."""
+        deadline = time.monotonic() + CONTEST_S * (lane not in self._first_lanes)
+        while time.monotonic() < deadline and not self._have_first_lanes_struck():
+            time.sleep(0.1)
         super()._repeat(lane, draw)
+
+    def _have_first_lanes_struck(self) -> bool:
+        return self._has_lost_a_core.is_set() and all(self._injector.injected[what] for what in ON_FLOATING)
 
     def _on_cores(self, faults: dict[str, tuple[str, str]], draw: random.Random) -> None:
         """The opening's jobs soon lose their slack. So until each kind has struck, only the victim is given rest."""
@@ -246,7 +253,8 @@ class CoreStorm(Storm):
                 (job, task), rest_s = found, draw.uniform(2.0, 10.0)
                 self._strike(what, fault, job, task, for_s)
                 self._struck[job] += 1
-                self._spared_until[task.machine if on_machine else job] = time.monotonic() + rest_s
+                spared_s = FLOATING_REST_S if state == "floating" and fault.startswith("pause") else rest_s
+                self._spared_until[task.machine if on_machine else job] = time.monotonic() + spared_s
                 self._over.wait(rest_s if all(injected[kind] for kind in faults) else 0.0)
 
     def _on_contested(self, draw: random.Random) -> None:
