@@ -208,3 +208,5 @@ The host had two to eight runnable threads to a core. No answer that was checked
 | 9322 | `--sharing` | f092c978 | about 30 | 0 | | **ended** by hand. The opening had taken jobs in mid-move for neighbours, so no worker was waiting for a core when the faults began. |
 | 9323 | `--sharing` | with that mended | about 25 | 0 | | **ended** by hand. The Python job had stopped sharing again while the long jobs became neighbours. So the computing jobs now start last. |
 | 9324 | `--sharing` | 7f4a10d0 | 367 | 31 | 23 GiB | **failed:** [four keys of deleted jobs were still listed](bugs/garage-lists-deleted-keys.md). It met its coverage as then counted, and the audit held on 158,886 facts. But holders lost cores only in the opening, which no longer counts. So that lane now goes first. |
+| 9325 | `--sharing` | with that change | 361 | 27 | 23 GiB | **failed** 2 checks of coverage, `kill_floating` and `freeze_floating`. The audit held on 148,580 facts. Eight jobs shared cores. |
+| 9326 | `--sharing --embedded` | with the pauses of floating ranks first | under 150 | | | **ended** by hand, for want of time. Each kind of fault on floating ranks had struck, and a core had been lost, within 15 s of the first fault. |
