@@ -1,6 +1,6 @@
 # The fault campaign missed its checks of coverage
 
-Status: fixed
+Status: partly fixed
 
 **Found by** the campaign: `--sharing` with seeds 4102, 9103, 9108, 9309 and 9316, among others, and the plain mode with 9311. No answer was wrong.
 [All the runs.](../real-clusters-after-the-switch.md#with-an-opening)
@@ -23,7 +23,7 @@ No limit has changed, and the other jobs are as before. `--slack` and the overti
 and a coordinator, a machine and a controller must each be struck in mid-handoff. The third follows.
 
 **What it does not show.** No job with default limits need come to share unaided, since the opening's long jobs count. One short job did in 9318 and none in 9319, where earlier runs had up to ten.
-The expected failure that asked the policy to let such a job share is gone, since no promise says that it must.
+No promise says that it must, but faults on shared cores then have few victims: seed 9325 missed two kinds. The expected failure shows that such a job does not share.
 
 **Not yet shown.** The last change, to the faults on floating ranks, was tried only for the start of one run (9326).
 
@@ -32,4 +32,4 @@ A stretch of 8 or 100 made every kind strike, but a reviewer (a model) judged th
 
 **Cost.** Only the test changed. The opening takes one to three minutes.
 
-**Tests.** `tests/campaign/test_storm.py`, and the campaign itself.
+**Tests.** `tests/campaign/test_storm.py`, the campaign itself, and for what is open `tests/known_issues/test_campaign.py`.

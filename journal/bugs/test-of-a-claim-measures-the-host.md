@@ -19,6 +19,6 @@ In the last row the neighbour gets no more than the job, and no order of turns c
 The shortfall in the first row is [an open bug](claim-is-not-kept-whole.md).
 
 A like test in `tests/launcher/test_machine.py`, of a neighbour that never ends its step, failed once with over 200 runnable processes on 32 cores: 0.91 of the job's CPU time, where it allows 0.8.
-It too keeps its workload and bound, and now runs after the others.
+The cause is probably the same. It too keeps its workload and bound, and now runs after the others.
 
 **Test.** `tests/cores/test_shared_machine.py`. The new test fails if eligibility is ignored.
