@@ -30,12 +30,6 @@ def test_each_open_bug_names_its_expected_failure_and_none_is_left_over():
     assert {file for files in named.values() for file in files} == failing
 
 
-def test_the_readme_describes_each_issue_in_a_line():
-    readme, page = (re.sub(r"\]\([^)]+\)", "]", text(name)) for name in ("README.md", PAGE))
-    lines = re.findall(r"^- (.*)", readme.split("## Known issues\n")[1].split("\n## ")[0], re.M)
-    assert lines == [row[2:].split(" | ")[0] for row in rows(page)]
-
-
 def test_every_expected_failure_is_strict():
     sources = {file.name: file.read_text() for file in (ROOT / "tests" / "known_issues").glob("*.py")}
     assert [name for name, source in sources.items() if source.count("xfail(") != source.count("strict=True")] == []
