@@ -10,10 +10,8 @@ from pathlib import Path
 
 from msgspec import structs
 
-from ebbtide.directory.first_makers import first_makers_in, settle
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
-from ebbtide.directory.sharing import find_clash
 from ebbtide.snapshot.file_events import END, Close, Create, List, Open, Read, Remove, Rename, SetAttributes, Write
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
@@ -146,10 +144,8 @@ def contents(root):
 class Job:
     """Does the coordinator's part. It starts with two workers, and keeps two checkpoints."""
 
-    settles_mkdir = True  # or else every rank is told that it is the first
-
     def __init__(self, top, mode="shared", ranks=3, shipped=None, has_shared=True, **site):
-        self.top, self.size, self._site = top, ranks, {"mode": mode, "lease_s": 0.0, **site}
+        self.top, self.size, self._site = top, ranks, {"folders": {"shared": "one", "private": "each"}[mode], **site}
         for folder in ("code", "shared", "store"):
             (top / folder).mkdir(parents=True, exist_ok=True)
         for name, data in (shipped or {}).items():
@@ -170,13 +166,6 @@ class Job:
         self.workers.append(
             JobDirectory(Site(job="job", attempt=self.attempt, **where, **self._site), self.store.blobs)
         )
-        asked, firsts = self.workers[-1].first_makers, self.first_makers
-
-        def ask(rank, name):
-            if (first := settle(firsts if self.settles_mkdir else {}, name, rank)) is not None:
-                asked.answer(name, first)
-
-        asked.ask = ask
         return self.workers[-1]
 
     def _add(self, rank, worker, parcel=None):
@@ -189,8 +178,6 @@ class Job:
         self.kept = self.kept[: len(self.kept) - back + 1]
         self.attempt, self.iteration = self.attempt + 1, self.kept[-1].iteration if self.kept else 0
         self.workers, self.owners, self.ranks = [], {}, {}
-        saved = (tree.uses for tree in trees or (self.kept[-1].trees if self.kept else []))
-        self.first_makers = first_makers_in(saved) if self.settles_mkdir else {}
         for _ in range(2):
             self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []), shares_files)
         for rank in range(self.size):
@@ -202,8 +189,6 @@ class Job:
 
     def step(self, received=None):
         self.iteration += 1
-        for calls in self.ranks.values():
-            calls.files.step(self.iteration, received)
 
     def move(self, rank, meanwhile=lambda: None):
         old = self.owners[rank]
@@ -235,10 +220,6 @@ class Job:
 
     def save(self):
         self.mark()()
-
-    def clash(self):
-        clash = find_clash(worker.uses() for worker in set(self.owners.values()))
-        return clash and clash.cause
 
     def fetch(self):
         reader = CheckpointStore(self.store.blobs, "job").chunks  # which has cached nothing

@@ -16,6 +16,8 @@ ORIGIN_TERM = 0  # a job's own attempts are numbered from 1
 # Which variables a job takes from the job that it starts from: those that had changed, less the cache, unless the two
 # jobs start one at different values; all that had changed; or none.
 Variables = Literal["changed", "saved", "new"]
+# Whether the ranks have one directory, in the cluster's shared folder, or one each.
+Folders = Literal["one", "each"]
 
 
 class Limits(Struct, frozen=True):
@@ -77,6 +79,8 @@ class JobSpec(Struct, frozen=True):
     python: Interpreter | None = None  # for a Python job's ranks, in place of that of the machine's Ebbtide
     # Absolute folders on a Python job's import path from which modules were shipped, with their places in the bundle.
     import_folders: dict[str, str] = {}
+    folders: Folders | None = None  # by default one, which is read-only if the cluster has no shared folder
+    unsaved: list[str] = []  # absolute paths or patterns that the job may change, with no rollback
 
     @property
     def code(self) -> str:
