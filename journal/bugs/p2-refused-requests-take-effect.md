@@ -22,3 +22,7 @@ mended before.
 **A later case.** An independent tester (a model) repeated a cancel after its job's deletion, and got `suspending` for `cancelled`. The record holds the
 status from when the request was carried out, but the API waits for the job to stop before it answers. The kept answer is now rewritten when the job ends. Keeping `cancelled`
 from the start would be wrong for a job that completes meanwhile. The test is in `tests/control/test_commands.py`.
+
+**Another.** A check under load (a model) repeated a request that had been refused for lack of a share, after the owner had shared the job, and it took effect.
+Before any command ran, the search of the archive looked the job up with the route's right, and so refused outside the one place that records a refusal.
+That search now needs only the right to see the job, and refuses nothing. The test in `tests/control/test_rights.py` takes its routes from the table, so it tries new ones too.

@@ -222,3 +222,22 @@ async def test_a_stream_is_cut_and_never_looks_whole(rig: Rig, monkeypatch) -> N
         with pytest.raises(aiohttp.ClientError):
             while await reply.content.readany():
                 pass
+
+
+@pytest.mark.parametrize("shared", [None, "read"])
+async def test_a_request_that_lacked_a_share_stays_refused_once_the_job_is_shared(rig: Rig, shared) -> None:
+    alice, bob = await add(rig, "alice"), await add(rig, "bob")
+    await rig.ok("POST", "/v1/pool", {"max_machines": 0})
+    job, _ = await submit(rig, alice)
+    verbs = [route.path.rpartition("/")[2] for route in ROUTES if route.right in ON_A_JOB[2:]]
+
+    async def answers_with(allow: str | None) -> list[tuple[int, Any]]:
+        await rig.ok("POST", f"/v1/jobs/{job}/share", {"user": "bob", "allow": allow}, token=alice)
+        return [
+            await rig.ask("POST", f"/v1/jobs/{job}/{verb}", BODIES.get(verb), token=bob, key=verb) for verb in verbs
+        ]
+
+    first = await answers_with(shared)
+    assert {status for status, _ in first} == {403 if shared else 404}
+    assert await answers_with("delete") == first
+    assert (await rig.ok("POST", f"/v1/jobs/{job}/cancel", token=bob))["state"] == "cancelled"

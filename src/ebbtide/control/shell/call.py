@@ -213,8 +213,9 @@ class Call:
         raise BusyError("the archive of ended jobs is changing too quickly")
 
     def _query(self, name: str) -> Query | None:
+        """It refuses nothing. A command checks the right itself, and records its refusal with the request's key."""
         try:
-            in_memory = self.commands.find(name)
+            in_memory = Commands(self.core, self.caller, Right.SEE).find(name)
         except UnknownError:
             in_memory = None
         return self.core.archiver.query(name, in_memory, self.caller)
