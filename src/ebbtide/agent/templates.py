@@ -48,6 +48,7 @@ from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_calls import report_calls_to
+from ebbtide.runtime.store_io import store_probe
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport import identity, sockets
@@ -130,7 +131,7 @@ def _run_task(
         if order.role == "worker":  # a job that goes on well may have removed its temporary folder itself
             folder.check(scratch, *([Path(temporary)] if has_failed else []))
 
-    report_calls_to(store_called)
+    report_calls_to(store_called, store_probe(settings.launch, network))
     linux.name_process(f"ebb-{order.role}")
     with contextlib.suppress(OSError):  # a container may forbid it
         Path("/proc/self/oom_score_adj").write_text(str(OOM_SCORE))
@@ -183,7 +184,8 @@ def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Netw
     pid = os.fork()
     if pid == 0:
         with _process(None, "ebb-fetch"):
-            report_calls_to(lambda trouble: tell(channel, _store_called(trouble)))
+            probe = store_probe(settings.launch, network)
+            report_calls_to(lambda trouble: tell(channel, _store_called(trouble)), probe)
             try:
                 code.fetch(settings.launch, network, Path(settings.folder))
             except DamagedError as error:

@@ -1,6 +1,7 @@
 """Gives a checkpoint store a deployment's mark. `blobs` says what the mark is for."""
 
 import os
+import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -80,6 +81,12 @@ def owners_below(folder: Path) -> set[str]:
 def _write_mark(blobs: Blobs, owner: str) -> None:
     for key in mark_keys(owner):
         blobs.put(key, [key.encode()])
+
+
+def write_probe(blobs: Blobs, job: str) -> None:
+    """Writes an empty object in the job's folder, and deletes it. Even a store that is far behind takes that."""
+    blobs.put(key := f"jobs/{job}/probe-{secrets.token_hex(8)}", [b""])
+    blobs.delete([key])
 
 
 def holds(blobs: Blobs, key: str) -> bool:

@@ -77,6 +77,12 @@ MUTANTS = [
         ("store/s3.py", "os.unsetenv(name)", "pass"),
     ),
     mutant(
+        "slow-store-blamed",
+        "A slow store is not held against a machine",
+        "tests/runtime/test_store_calls.py::test_uploads_that_time_out_count_only_against_a_machine_that_is_cut_off",
+        ("runtime/store_calls.py", "(is_probe or _fails(probe))", "True"),
+    ),
+    mutant(
         "defragments-without-margin",
         "An etcd member stops only while the other two serve",
         "tests/store/test_etcd_members.py::test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve",

@@ -1,7 +1,8 @@
 """Tells a machine that is cut off from the checkpoint store from a store that is down.
 
-While any task's calls to the store keep failing, the controller tries a write of its own every few seconds. If those
-all succeed, and the task's calls go on failing, the fault is its machine's.
+A task counts a failed call only if it cannot even write an empty object (`runtime/store_calls.py`). While any task
+reports such failures, the controller tries the same write every few seconds. If its own all succeed, and the task's go
+on failing, the fault is that machine's. A store that is only slow fails both or neither.
 """
 
 import math
@@ -16,7 +17,7 @@ FORGET_AFTER_S = 120.0  # with no further failure
 
 
 class ProbeStore(StoreRequest, frozen=True):
-    """Writes a small object in a job's folder, and deletes it. Outcome: None."""
+    """Calls `write_probe`. Outcome: None."""
 
     job: str
 
