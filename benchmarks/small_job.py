@@ -36,7 +36,7 @@ def timed(what: str) -> Iterator[None]:
 def main() -> None:
     make_parser("small_job", __doc__).parse_args()
     with timed("ebbtide.run"):
-        answer = ebbtide.run(heat.Heat(**PARAMS)).result
+        answer = ebbtide.run(heat.Heat, **PARAMS).result
     assert answer["error"] < 1e-5
     with timed("ebbtide check"):
         options = [f"--param={name}={value}" for name, value in PARAMS.items()]

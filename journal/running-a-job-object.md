@@ -1,5 +1,7 @@
 # Giving the object of `ebbtide.run` to new processes
 
+**Superseded by [`ebbtide.run` takes a class](run-takes-a-class.md).**
+
 `ebbtide.run(job)` gets one object in one process, and needs a process for each block. A block must have what the caller has set, and it must otherwise see what it would on a
 cluster: its own import and constructor, its own threads and files, an MPI that has not started, and hash seed 0. The first version repeated the import and the constructor, and
 pickled the variables that had changed. It [dropped three kinds of change](bugs/run-as-processes-drops-changes.md) without a word.

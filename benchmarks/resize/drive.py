@@ -69,7 +69,7 @@ def replayed(job: Job, seed: int, sizes: tuple[int, int], iterations: int) -> Tr
     params = {"job": msgspec.to_builtins(job), "seed": seed}
 
     def answer() -> object:
-        return ebbtide.run(Synthetic(**params)).result
+        return ebbtide.run(Synthetic, **params).result
 
     return Trial("Replayed", params, job.blocks, iterations, sizes, Costs(job, seed).blocks, answer, job.serial_s)
 

@@ -1,6 +1,6 @@
 # `ebbtide.run` as processes misses three kinds of change
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a model, by reading `job/copying.py`, and confirmed by running each. What the caller has set should be [carried or refused](../starting-from-a-state.md#ebbtiderun). These are neither.
 
@@ -19,15 +19,9 @@ The static memory of the user's `ctypes` libraries is now a variable as well, an
 What cannot be read is [refused if both the caller and the job touch it](../running-a-job-object.md#refusing-what-cannot-be-read). That covers extension modules, system libraries, `cffi`,
 packages' seeds and registries, and the positions of files and generators.
 
-**What remains.** The caller's use is found from the names in its code. So these changes are dropped, unless a comparison of values shows them:
+**What remained** was any change by code that the caller never names, such as a test's fixture. Counting fixtures as the caller's code refused right tests.
 
-- one by code that the caller never names: a test's fixture, a callback, a file given to `exec`, or a name that is computed;
-- a setting of a known package that its row in the table lacks, and a patch to Python or NumPy by `setattr`, `mock` or a local name;
-- one to a global that differs in every process, if the job's code could not reach that global when its class was defined.
+**The rule.** `ebbtide.run` now [takes a class and its parameters](../run-takes-a-class.md), and gives the blocks nothing else, as `submit` does. So it promises to carry no change, and a script that passes an object stops with the edit and a warning.
+The cost is that a main block's seeds and settings reach no block. That is no bug: a cluster never ran a main block, and `mpi4py.futures` drops its caller's settings too.
 
-A prototype counted the running test's fixtures as the caller's code. Two tests whose fixtures made a setting were then refused by name, in place of a wrong answer.
-But so was a right test, whose fixture only read from the job's compiled module. That would spread [another bug](run-refuses-a-right-script.md) to tests that pass today, so it was not kept.
-
-[Forking the caller, and replaying the script, were worse](../running-a-job-object.md).
-
-**Test.** `tests/rank/test_run.py` and `tests/rank/test_run_unreadable.py`. `tests/known_issues/test_run.py` has a fixture's setting; the rest of what remains has no test of its own.
+**Test.** `tests/rank/test_run.py`.

@@ -1,6 +1,6 @@
 # `ebbtide.run` drops globals and seeds, and copies a memory map
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). Each of these gave a wrong answer, and nothing was said.
 
@@ -12,11 +12,10 @@ Status: partly fixed
 
 Comparing every global of every loaded module was considered. It makes the caller's own functions and packages count as the job's, so sound scripts would be refused, and each rank would import them all.
 
-**Test.** `tests/job/test_callers_changes.py`.
+That still dropped a change to what a cached function keeps, and a private attribute that a class's own pickling leaves out.
+Comparing each cached value with a new call [destroyed a file](run-replayed-cached-calls.md), and reading the cache's entries refused two right scripts.
 
-**Still open.** A change to a value that a cached function keeps for some arguments is dropped: `tests/known_issues/test_run.py`. So are a private attribute that a class's own pickling leaves out,
-and an early seed of `random` after which over 12,000 numbers were drawn before Ebbtide's import.
-Comparing each cached value with a new call [destroyed a file](run-replayed-cached-calls.md), and was undone. Without such a call nothing shows a change, and carrying every value would give all blocks the caller's generators and scratch names.
-A prototype that needs no such call read the entries of the caller's cache, and compared them with those that the block's own calls had made. It caught the changed option.
-But it also refused two right scripts, whose caller had used a cached work array, or had a scratch name in a cached dict. It was not kept.
-For the same reason a cached value that the caller drew from a global generator is drawn anew in a block, and differs.
+**The rule.** `ebbtide.run` now [takes a class and its parameters](../run-takes-a-class.md), and gives the blocks nothing else, as `submit` does.
+Nothing is pickled, so a memory map or an object among the parameters is refused by name. The cost is that globals and seeds must be set at import, in the constructor or through parameters.
+
+**Test.** `tests/rank/test_run.py`.

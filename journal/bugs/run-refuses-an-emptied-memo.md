@@ -1,6 +1,6 @@
 # `ebbtide.run` refuses an object whose own pickling empties a public memo
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who tried the fix of [run-drops-globals-seeds-and-maps](run-drops-globals-seeds-and-maps.md).
 
@@ -10,6 +10,6 @@ Status: open
 
 **What failed.** Filling an emptied dict again [gave a wrong answer](run-replayed-cached-calls.md), and was undone. The same pickling can mean a memo, a lost setting or a value that each process must have for itself, so only a refusal is never wrong.
 
-**To avoid it,** begin the memo's name with an underscore.
+**The rule.** `ebbtide.run` now [takes a class and its parameters](../run-takes-a-class.md), and gives the blocks nothing else, as `submit` does. No global is pickled.
 
-**Test.** `tests/known_issues/test_run.py`.
+**Test.** `tests/rank/test_run.py`.

@@ -25,7 +25,7 @@ for name, job in JOBS.items():
     JOBS[name] = dataclasses.replace(job, tiles=4, steps=3, serial=min(job.serial, 5), iterations_a_minute=3)
 """
 ON_MPI = "runpy.run_path('on_mpi.py')"
-ON_EBBTIDE = "import ebbtide, on_ebbtide; print([ebbtide.run(on_ebbtide.Solve(sys.argv[1], 3)).result])"
+ON_EBBTIDE = "import ebbtide, on_ebbtide; print([ebbtide.run(on_ebbtide.Solve, sys.argv[1], 3).result])"
 
 
 def answer(launcher, code, name):

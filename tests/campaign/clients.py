@@ -45,7 +45,9 @@ class JobPlan:
         return client.submit(target, params, policy=self.policy, submission_id=self.key, **sizes | self.options).id
 
     def reference(self, max_iterations: int | None = None):
-        return ebbtide.run(self.kind(**self.params, block_s=0), max_iterations)
+        if max_iterations is None:
+            return ebbtide.run(self.kind, **self.params, block_s=0)
+        return ebbtide.run_for(max_iterations, self.kind, **self.params, block_s=0)
 
     differences = staticmethod(differences)
 

@@ -20,6 +20,7 @@ from tests.campaign.jobs import Ported
 from tests.campaign.programs import ProgramOutcome, wrong_so_far
 from tests.campaign.run import unadopted
 from tests.conftest import eventually
+from tests.job.rig import run_plainly
 
 
 @pytest.fixture
@@ -67,12 +68,12 @@ def test_one_wrong_word_in_a_message_reaches_every_blocks_result(params, call):
             stand_in = SimpleNamespace(Alltoall=alltoall, **{name: getattr(block, name) for name in names})
             return super().step(stand_in, state)
 
-    right, wrong = (ebbtide.run(kind(**params | {"variant": "scratch"})).result for kind in (Ported, Corrupted))
+    right, wrong = (run_plainly(kind(**params | {"variant": "scratch"})).result for kind in (Ported, Corrupted))
     assert all((one != other).any() for one, other in zip(right, wrong, strict=True))
 
 
 def test_wrong_missing_and_doubled_output_is_named(params):
-    right = ebbtide.run(Ported(**params))
+    right = ebbtide.run(Ported, **params)
     snapshots = right.arrays["snapshot"]
 
     def complaints(given):

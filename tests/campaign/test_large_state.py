@@ -6,6 +6,7 @@ import pytest
 import ebbtide
 from tests.campaign.jobs import Slabs
 from tests.campaign.phases import faults_by_phase
+from tests.job.rig import run_plainly
 
 PARAMS = {"blocks": 8, "iterations": 12, "pages": 20, "edge_pages": 16, "swells": True, "seed": 1, "block_s": 0}
 
@@ -18,7 +19,7 @@ def test_one_wrong_word_reaches_every_blocks_result(page):
                 state["slab"][page, 100] ^= 1 << 20
             return super().step(block, state)
 
-    right, wrong = ebbtide.run(Slabs(**PARAMS)).result, ebbtide.run(Corrupted(**PARAMS)).result
+    right, wrong = ebbtide.run(Slabs, **PARAMS).result, run_plainly(Corrupted(**PARAMS)).result
     assert all(one != other for one, other in zip(right, wrong, strict=True))
 
 

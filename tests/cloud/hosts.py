@@ -64,7 +64,7 @@ class Site:
         return self.client.submit(entry, params, workers=workers, **{"min_workers": 1, "policy": "fixed", **options}).id
 
     def right_digest(self):
-        return ebbtide.run(cg.ConjugateGradients(**PARAMS)).digest
+        return ebbtide.run(cg.ConjugateGradients, **PARAMS).digest
 
     def digest(self, job):
         self.brake.unlink(missing_ok=True)

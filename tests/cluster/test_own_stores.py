@@ -165,7 +165,7 @@ def test_a_job_whose_checkpoints_were_away_goes_on_from_them_when_they_are_back(
     eventually(lambda: any(f"iteration {saved} is back" in line.text for line in client.logs(job)))
     eventually(lambda: client.job(job).iteration > saved)
     iterations = client.cancel(job).saved
-    assert client.state(job, 1)["seen"] == ebbtide.run(Chain(iterations)).states[1]["seen"]
+    assert client.state(job, 1)["seen"] == ebbtide.run(Chain, iterations).states[1]["seen"]
 
 
 def test_up_waits_for_as_long_as_a_store_member_makes_progress(tmp_path, monkeypatch):

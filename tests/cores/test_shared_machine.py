@@ -29,7 +29,7 @@ async def machine(tmp_path):
 
 
 def right(iterations):
-    return ebbtide.run(Busy(iterations=iterations, block_s=0)).result
+    return ebbtide.run(Busy, iterations=iterations, block_s=0).result
 
 
 async def cores_had(machine, name, seconds):
@@ -133,7 +133,7 @@ async def test_a_job_that_makes_way_for_a_floating_worker_finishes_when_that_is_
 async def test_a_job_that_is_paused_after_its_last_step_still_gives_its_result(machine):
     await machine.advance(machine.submit("whole", 2, None, {"helper": "sleep", "block_s": 0.1}), 1)
     machine.submit("job", 1, 0.02, {"blocks": 1, "iterations": 3, "block_s": 0.05})
-    assert await machine.result("job") == ebbtide.run(Busy(1, 3, 0)).result
+    assert await machine.result("job") == ebbtide.run(Busy, 1, 3, 0).result
 
 
 async def test_a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall(machine):

@@ -1,4 +1,4 @@
-"""Compares `ebbtide.run`, whose caller has imported and constructed the job, with ranks that did so themselves."""
+"""Compares `ebbtide.run`, in which each job runs alone from its own files, with the plain run of the corpus."""
 
 import pickle
 import subprocess
@@ -13,7 +13,7 @@ import importlib, json, pickle, sys, ebbtide
 sys.path.insert(1, sys.argv[1])
 plan = json.load(open("plan.json"))
 module, _, name = plan["target"].partition(".py:")
-outcome = ebbtide.run(getattr(importlib.import_module(module), name)(**plan["params"]), plan["steps"])
+outcome = ebbtide.run_for(plan["steps"], getattr(importlib.import_module(module), name), **plan["params"])
 left = {f"state {index}": state for index, state in enumerate(outcome.states)}
 with open("left", "wb") as file:
     pickle.dump(left | {"result": outcome.result, "emitted": list(map(tuple, outcome.outputs))}, file)

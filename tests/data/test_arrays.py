@@ -12,6 +12,7 @@ from ebbtide.job.tiles import Tile, TiledArray, as_slices, bytes_reader
 from ebbtide.local.check_job import check
 from ebbtide.store.published import StoredValue
 from tests.data import jobs
+from tests.job.rig import run_plainly
 
 WHOLE = np.arange(7 * 9 * 4.0).reshape(7, 9, 4)
 INDICES = [..., 3, -1, (2, 3, 1), (slice(1, 6), slice(2, 8)), (..., 2), (slice(1, None, 3), 4, slice(None, None, 2))]
@@ -112,12 +113,17 @@ def test_mistakes_with_inputs_are_named(tmp_path):
             ebbtide.Input(tmp_path / "a.npy")[index]
 
 
+class InRounds(jobs.Smooth):
+    def __init__(self, path, round_cells):
+        super().__init__(path)
+        grid.ROUND_CELLS = round_cells
+
+
 @pytest.mark.parametrize("round_cells", [grid.ROUND_CELLS, 100, 7])
-def test_a_local_run_assembles_what_blocks_write_and_gather(tmp_path, monkeypatch, round_cells):
-    monkeypatch.setattr(grid, "ROUND_CELLS", round_cells)
+def test_a_local_run_assembles_what_blocks_write_and_gather(tmp_path, round_cells):
     np.save(tmp_path / "field.npy", np.random.default_rng(0).random((20, 31)))
     job = jobs.Smooth(tmp_path / "field.npy")
-    outcome = ebbtide.run(job)
+    outcome = ebbtide.run(InRounds, str(tmp_path / "field.npy"), round_cells)
     assert list(outcome.arrays["u"]) == list(range(6)) and len(outcome.outputs) == 36
     for index, state in enumerate(outcome.states):
         np.testing.assert_array_equal(outcome.result[job.grid.region(index)], state["u"][1:-1, 1:-1])
@@ -141,7 +147,7 @@ def test_mistakes_in_writing_are_named(arguments, cause):
             block.write(*arguments(block))
 
     with pytest.raises(ebbtide.JobError, match=cause):
-        ebbtide.run(Slip())
+        run_plainly(Slip())
 
 
 def test_check_reads_inputs(tmp_path, monkeypatch):

@@ -85,7 +85,7 @@ def assert_as_local(client, job, local):
 
 def test_what_blocks_write_is_fetched_by_range_in_every_format(site):
     params = {"path": site.field, "iterations": 40}  # enough for the workers to store some ahead of a checkpoint
-    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params))
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth, **params)
     client, snapshots = site.client, np.array(list(local.arrays["u"].values()))
     assert_as_local(client, job, local)
     assert client.arrays(job, range(38, 99)) == {
@@ -119,7 +119,7 @@ def test_an_input_reads_what_h5py_reads_whatever_its_elements_are(site):
             dataset.id.write(h5py.h5s.ALL, h5py.h5s.ALL, data, dataset.id.get_type())
         right = [[file[name].shape, *(file[name][index] for index in jobs.ReadsRegions.INDICES)] for name in names]
     job = site.complete(jobs.ReadsRegions, {"path": path, "datasets": names})
-    for result in (site.client.result(job), ebbtide.run(jobs.ReadsRegions(path, names)).result):
+    for result in (site.client.result(job), ebbtide.run(jobs.ReadsRegions, path, names).result):
         for read, expected in zip(chain(*result), chain(*right), strict=True):
             assert_array_equal(read, expected, strict=True)
 
@@ -129,7 +129,7 @@ def test_inputs_in_fortran_order_and_hdf5_give_the_same_answer(site):
     np.save(site.folder / "fortran.npy", np.asfortranarray(field))
     with h5py.File(site.folder / "field.h5", "w") as file:
         file["u"] = field
-    digest = ebbtide.run(jobs.Smooth(site.field)).digest
+    digest = ebbtide.run(jobs.Smooth, site.field).digest
     for words in (["-p", "path=fortran.npy"], ["-p", "path=field.h5", "-p", "dataset=u"]):
         job = site.command("submit", f"{jobs.__file__}:Smooth", *words, "-n", 2, "--wait", "--parsable").stdout.strip()
         assert site.client.digest(job) == digest
@@ -230,7 +230,7 @@ def test_a_job_that_has_not_completed_can_be_read(site, fate):
         (client.suspend if fate == "suspended" else client.cancel)(job)
     eventually(lambda: client.job(job).state == fate)
     state, outputs = client.state(job, 0), client.outputs(job)
-    local = ebbtide.run(jobs.Smooth(site.field, until="/never"), outputs[-1][0] + 1)
+    local = ebbtide.run_for(outputs[-1][0] + 1, jobs.Smooth, site.field, until="/never")
     assert values.dumps(outputs) == values.dumps(list(map(tuple, local.outputs)))
     assert float(state["u"].sum()) in [one.value["total"] for one in local.outputs if one.block == 0]
     assert_array_equal(client.array(job, "u", 0), local.arrays["u"][0])
@@ -249,12 +249,12 @@ def test_output_is_published_once_through_moves_and_a_crash(site):
             os.kill(task.pid, signal.SIGKILL)
             break
     assert client.wait(job, 120).rollbacks == 1
-    assert_as_local(client, job, ebbtide.run(jobs.Smooth(**params | {"nap_s": 0})))
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0}))
 
 
 def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
     params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
-    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth, **params | {"nap_s": 0})
     eventually(lambda: site.objects(job, "ended-*"))  # it is archived, so nothing more is deleted
     for path in [*site.objects(job, "output/*"), *site.objects(job, "state/*")]:
         flip(path)
@@ -266,7 +266,7 @@ def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
 @pytest.mark.parametrize("victim", ["manifest", "result", "state", "array"])
 def test_what_is_damaged_in_every_copy_at_the_end_is_named_and_costs_nothing_else(site, victim):
     params = {"path": site.field, "iterations": 12, "nap_s": 0.03}
-    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth(**params | {"nap_s": 0}))
+    job, local = site.complete(jobs.Smooth, params), ebbtide.run(jobs.Smooth, **params | {"nap_s": 0})
     saved = json.loads(site.get(f"/v1/jobs/{job}/checkpoint"))
     keys = {kind: key for kind, _, key, *_ in saved["manifest"]["extents"]}
     keys |= {"manifest": saved["ref"]["key"], "array": saved["manifest"]["output"][2]}
@@ -304,7 +304,7 @@ def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site):
     status = client.wait(job, 120)
     assert (len(victims), status.state, status.rollbacks) == (3, "completed", 0)
     assert any(f"from iteration {saved} " in line.text for line in client.logs(job))
-    assert_as_local(client, job, ebbtide.run(jobs.Smooth(**params | {"nap_s": 0})))
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0}))
 
 
 @pytest.mark.parametrize("victim", ["index", "piece"])
@@ -317,7 +317,7 @@ def test_output_that_is_damaged_in_every_copy_is_named_and_the_rest_is_delivered
     (tmp_path / "until").touch()
     status = site.client.wait(job, 120)
     assert status.state == "completed", status.error
-    local = ebbtide.run(jobs.Smooth(site.field, iterations=status.iteration))
+    local = ebbtide.run(jobs.Smooth, site.field, iterations=status.iteration)
     names = sorted({path.name[:12] for path in site.objects(job, "output/*.copy")})
     by_size = sorted(site.objects(job, f"output/{names[1]}*.copy"), key=lambda path: path.stat().st_size)
     copy = by_size[0 if victim == "index" else -1]

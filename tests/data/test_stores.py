@@ -25,7 +25,7 @@ def peak_mib(pid):
 def test_s3_carries_inputs_and_arrays_through_a_change_of_leader(start_cluster, tmp_path, monkeypatch):
     cluster, params = start_cluster(replicated=True), {"path": str(tmp_path / "field.npy"), "iterations": 2}
     np.save(params["path"], np.random.default_rng(0).random((1500, 1500)))
-    local, put = ebbtide.run(jobs.Smooth(**params)), relay.ControllerObjects.put
+    local, put = ebbtide.run(jobs.Smooth, **params), relay.ControllerObjects.put
 
     def put_after_a_crash(self, key, parts):
         if key == "input-0.1":

@@ -20,7 +20,7 @@ either_kind = pytest.mark.parametrize("state_only", [True, False], ids=["states"
 
 def assert_right(client, job, iterations):
     assert client.wait(job, 120).state == "completed"
-    assert client.answer(job).digest == ebbtide.run(Chain(iterations)).digest
+    assert client.answer(job).digest == ebbtide.run(Chain, iterations).digest
 
 
 def process_ids(cluster):

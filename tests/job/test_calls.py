@@ -15,7 +15,7 @@ def test_every_call_gives_the_same_bits_at_every_size(blocks):
 
 def test_every_call_gives_the_digest_of_release_0_5_0():
     """MPI's own reductions agree with that release's order at 8, 12 and 64 blocks, but not at 23."""
-    assert ebbtide.run(EveryCall(23, 4, (1, 500, 9000, 40_000))).digest == "ee04a37ef6667612f2ce436afd0db725"
+    assert ebbtide.run(EveryCall, 23, 4, (1, 500, 9000, 40_000)).digest == "ee04a37ef6667612f2ce436afd0db725"
 
 
 def test_an_array_of_any_layout_and_type_fills_one_like_it():

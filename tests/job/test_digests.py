@@ -44,7 +44,7 @@ CASES = [*JOBS, *(f"{name} with 23 blocks" for name, (_, count) in JOBS.items() 
 RUN = """
 import ebbtide, solver
 from ebbtide.job import values
-outcome = ebbtide.run(solver.{})
+outcome = ebbtide.run(solver.{}, {})
 rest = outcome.result, list(map(tuple, outcome.outputs)), outcome.arrays
 print(len(outcome.states), outcome.iterations, outcome.digest, values.checksum([values.dumps(rest)]))
 """
@@ -62,7 +62,7 @@ def compute(case, folder):
         subprocess.run(
             ["cc", "-O2", "-shared", "-fPIC", "-o", folder / "libnative.so", EXAMPLES / "native.c"], check=True
         )
-    command = [sys.executable, "-c", RUN.format(call)]
+    command = [sys.executable, "-c", RUN.format(*call.removesuffix(")").split("(", 1))]
     return subprocess.check_output(command, cwd=folder, env=os.environ | PLAIN_KERNELS, text=True).strip()
 
 

@@ -25,14 +25,14 @@ from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 def test_heat_decays_as_the_analytic_solution_does():
     result = assert_same_bits_anywhere(partial(Heat, size=25, blocks=23, iterations=6, substeps=2)).result
     assert result["peak"] == pytest.approx((1 - 8 * RATE * np.sin(np.pi / 52) ** 2) ** 12, rel=1e-13)
-    finer = ebbtide.run(Heat(size=51, blocks=4, iterations=48)).result
+    finer = ebbtide.run(Heat, size=51, blocks=4, iterations=48).result
     assert finer["time"] == pytest.approx(result["time"])
     assert result["error"] < 2e-4 and result["error"] / finer["error"] == pytest.approx(4, rel=0.02)
 
 
 def test_relaxation_ends_at_scipys_solution():
     job = Relax(size=45, blocks=20, moves=5, tolerance=1e-10)
-    result = ebbtide.run(job).result
+    result = ebbtide.run(Relax, size=45, blocks=20, moves=5, tolerance=1e-10).result
     line = scipy.sparse.diags_array([-1.0, DIAGONAL / 2, -1.0], offsets=[-1, 0, 1], shape=(45, 45))
     source = job.source(*np.indices((45, 45)), job.moves)
     exact = scipy.sparse.linalg.spsolve(scipy.sparse.kronsum(line, line, "csc"), source.ravel())
@@ -61,12 +61,12 @@ def test_integrals_agree_with_scipy_and_their_work_swings():
         for rate, integral in zip(value["rates"], value["integrals"], strict=True):
             expected, _ = scipy.integrate.quad(partial(damped_wave, rate, value["frequency"]), 0, 1, limit=200)
             assert integral == pytest.approx(expected, abs=1e-8)
-    lull, both = (ebbtide.run(Integrate(1, 1, count, period=2)).result["evaluations"] for count in (1, 2))
+    lull, both = (ebbtide.run(Integrate, 1, 1, count, period=2).result["evaluations"] for count in (1, 2))
     assert both - lull > 10 * lull
 
 
 def test_the_hot_part_of_a_sweep_stays_at_the_highest_frequency():
-    outputs = ebbtide.run(Integrate(4, 4, iterations=2, frequency=5, swing=3, period=2, hot=0.25)).outputs
+    outputs = ebbtide.run(Integrate, 4, 4, iterations=2, frequency=5, swing=3, period=2, hot=0.25).outputs
     assert [value["frequency"] for _, _, value in outputs] == [15, 5, 5, 5, 15, 15, 15, 15]
 
 
@@ -90,7 +90,7 @@ def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
     shipping.unpack(archive, tmp_path / "worker")
 
     assert check(target, {"size": 12, "blocks": 4}).ok
-    code = "import ebbtide, native; o = ebbtide.run(native.Poisson(12, 120)); print(o.result['error'], o.iterations)"
+    code = "import ebbtide, native; o = ebbtide.run(native.Poisson, 12, 120); print(o.result['error'], o.iterations)"
     without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path / "worker", env={"PATH": ""})
     error, iterations = map(float, without_compiler.split())
     assert error < 1e-11 and iterations > 1

@@ -3,10 +3,9 @@
 import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide import JobError
 from ebbtide.job import numerics, values
-from tests.job.rig import assert_same_bits_anywhere, job_of
+from tests.job.rig import assert_same_bits_anywhere, job_of, run_plainly
 
 RECIPES = {
     "jumped PCG64": lambda rank: [np.random.PCG64(7).jumped(rank + 1)],
@@ -33,7 +32,7 @@ def test_parallel_streams_give_their_draws_and_one_digest(recipe):
     outcome = assert_same_bits_anywhere(lambda: job_of(2, step, setup))
     streams = list(map(np.random.Generator, recipe(1)))
     assert outcome.states[1]["draws"] == [stream.random() for _ in range(3) for stream in streams]
-    assert ebbtide.run(job_of(2, step, setup)).digest == outcome.digest
+    assert run_plainly(job_of(2, step, setup)).digest == outcome.digest
 
 
 def test_an_unseeded_generator_keeps_the_entropy_that_would_repeat_its_stream():
@@ -42,7 +41,7 @@ def test_an_unseeded_generator_keeps_the_entropy_that_would_repeat_its_stream():
         assert moved(stream).bit_generator.seed_seq.entropy == stream.bit_generator.seed_seq.entropy
         return True
 
-    assert ebbtide.run(job_of(1, step)).iterations == 1
+    assert run_plainly(job_of(1, step)).iterations == 1
 
 
 def test_rows_keep_their_record_type_titles_and_metadata():
@@ -73,4 +72,4 @@ def test_a_jumped_generator_keeps_its_digest_however_many_others_come_and_go():
         return True
 
     job = job_of(1, step, lambda block: {"stream": np.random.Generator(np.random.PCG64(7).jumped())})
-    assert ebbtide.run(job).digest == ebbtide.run(job).digest
+    assert run_plainly(job).digest == run_plainly(job).digest

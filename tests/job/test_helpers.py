@@ -7,10 +7,9 @@ import numpy as np
 import pytest
 import scipy.sparse
 
-import ebbtide
 from ebbtide import Graph, Grid, JobError, Sweep
 from ebbtide.job.output import array_part
-from tests.job.rig import each_block, job_of
+from tests.job.rig import each_block, job_of, run_plainly
 
 
 @pytest.mark.parametrize("corners", [False, True])
@@ -72,7 +71,7 @@ def multiply(matrix, blocks, vector, symmetric):
     def setup(block):
         return block.constant.matrix @ graph.exchange(block, block.constant, vector[graph.nodes(block)])
 
-    return ebbtide.run(job_of(blocks, lambda block, state: True, setup, constant=constant, result=graph.gather)).result
+    return run_plainly(job_of(blocks, lambda block, state: True, setup, constant=constant, result=graph.gather)).result
 
 
 @pytest.mark.parametrize("symmetric", [True, False])

@@ -6,8 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from threadpoolctl import threadpool_info, threadpool_limits
 
-import ebbtide
-from tests.job.rig import assert_same_bits_anywhere, each_block, job_of
+from tests.job.rig import assert_same_bits_anywhere, each_block, job_of, run_plainly
 
 
 def test_messages_are_copied_when_sent_and_arrive_in_order():
@@ -39,7 +38,7 @@ def test_blocks_share_nothing():
         state["got"] = [array.item() for array in got]
         return True
 
-    states = ebbtide.run(job_of(3, step, lambda block: {"u": shared.copy()})).states
+    states = run_plainly(job_of(3, step, lambda block: {"u": shared.copy()})).states
     assert [state["got"] for state in states] == [[4, 1, 1, 1]] * 3
 
 
@@ -66,7 +65,7 @@ def test_a_job_with_every_hook_runs_to_its_result():
     outcome = assert_same_bits_anywhere(make)
     assert outcome.result == (3, [state["x"] for state in outcome.states])
     assert outcome.outputs == [(i, block, "born" if i < 0 else i) for i in range(-1, 3) for block in range(3)]
-    assert ebbtide.run(make(), max_iterations=1).iterations == 1
+    assert run_plainly(make(), iterations=1).iterations == 1
 
 
 def test_the_reference_answer_does_not_depend_on_blas_threads():

@@ -33,7 +33,7 @@ class Probe(ebbtide.Job):
 
 if __name__ == "__main__":
     import json
-    print(json.dumps(ebbtide.run(Probe()).result))
+    print(json.dumps(ebbtide.run(Probe).result))
 """
 
 

@@ -11,12 +11,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide import JobError
 from ebbtide.job import buffers
 from tests.job import meanings
 from tests.job.meanings import CALLS, DTYPES, LAYOUTS, MOVES, OPS, OTHERS, move, numbers
-from tests.job.rig import each_block, job_of, run_on_workers
+from tests.job.rig import each_block, job_of, run_on_workers, run_plainly
 
 
 @pytest.fixture(scope="module")
@@ -50,7 +49,7 @@ def attempt_all(block, cases):
     return [attempt(case, block, {op: op for op in OPS}) for case in cases]
 
 
-@pytest.fixture(params=[ebbtide.run, run_on_workers], ids=["one host", "two hosts"])
+@pytest.fixture(params=[run_plainly, run_on_workers], ids=["one host", "two hosts"])
 def in_block_1(request):
     def run(cases):
         job = job_of(2, lambda block, state: not block.emit(attempt_all(block, cases)))

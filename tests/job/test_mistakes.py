@@ -3,10 +3,9 @@
 import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide import JobError
 from ebbtide.local.check_job import TOO_SHORT, check
-from tests.job.rig import job_of
+from tests.job.rig import job_of, run_plainly
 
 TEMPLATE = """import numpy as np
 import ebbtide
@@ -32,12 +31,12 @@ def checked(tmp_path):
 @pytest.mark.parametrize("returned", [{"u": 1}, 0.003, np.float64(1), np.ones(2), 7, "done"], ids=repr)
 def test_a_step_that_returns_its_state_or_a_residual_does_not_end_the_job_quietly(returned):
     with pytest.raises(JobError, match=f"`step` returned a value of type {type(returned).__name__}. Return True"):
-        ebbtide.run(job_of(2, lambda block, state: returned))
+        run_plainly(job_of(2, lambda block, state: returned))
 
 
 @pytest.mark.parametrize(("go", "stop"), [(None, True), (False, np.True_), (np.False_, 1), (0, np.int32(1))])
 def test_flags_of_any_kind_are_votes(go, stop):
-    assert ebbtide.run(job_of(2, lambda block, state: stop if block.iteration == 2 else go)).iterations == 3
+    assert run_plainly(job_of(2, lambda block, state: stop if block.iteration == 2 else go)).iterations == 3
 
 
 @pytest.mark.parametrize("step", ["u = u + 1", "old, u = u, u + 1"])

@@ -26,7 +26,7 @@ def test_the_c_kernel_gives_the_same_bits_on_workers(shared_cluster, tmp_path):
     with shared_cluster.client() as client:
         job = client.wait(client.submit(target, params, workers=5).id, timeout_s=50)
         assert job.state == "completed", job.error
-        code = f"import ebbtide, native; print(ebbtide.run(native.Poisson(**{params})).digest, end='')"
+        code = f"import ebbtide, native; print(ebbtide.run(native.Poisson, **{params}).digest, end='')"
         assert client.answer(job.id).digest == subprocess.check_output(
             [sys.executable, "-c", code], cwd=tmp_path, text=True
         )

@@ -3,9 +3,8 @@
 import numpy as np
 import pytest
 
-import ebbtide
 from ebbtide import JobError, Request
-from tests.job.rig import assert_same_bits_anywhere, job_of, run_on_workers
+from tests.job.rig import assert_same_bits_anywhere, job_of, run_on_workers, run_plainly
 
 SIZES = [4, 1 << 15]  # a message that is copied, and one that is read in place
 
@@ -22,7 +21,7 @@ def final(function):
 
 
 def fails_anywhere(step, message):
-    for run in ebbtide.run, run_on_workers:
+    for run in run_plainly, run_on_workers:
         with pytest.raises(JobError, match=message):
             run(job_of(3, step))
 

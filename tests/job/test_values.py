@@ -212,6 +212,6 @@ def test_the_format_is_pinned_and_versioned():
 
 
 def test_a_plain_job_imports_nothing_heavy():
-    code = "import sys, ebbtide.examples.heat as h, ebbtide; ebbtide.run(h.Heat(4, 2, 1)); print(*sys.modules)"
+    code = "import sys, ebbtide.examples.heat as h, ebbtide; ebbtide.run(h.Heat, 4, 2, 1); print(*sys.modules)"
     modules = subprocess.run([sys.executable, "-c", code], capture_output=True, text=True, check=True).stdout.split()
     assert not {"scipy", "aiohttp", "rich", "click", "cryptography"} & set(modules)

@@ -69,7 +69,7 @@ async def test_computing_jobs_share_cores_and_never_deadlock_even_if_whole_cores
     await machine.boot(2)
     for number, claim in enumerate(claims):
         machine.submit(f"j{number}", 1 if any(claims) and not claim else 2, claim, {"blocks": 4, "iterations": 60})
-    right = ebbtide.run(Busy(blocks=4, iterations=60, block_s=0)).result
+    right = ebbtide.run(Busy, blocks=4, iterations=60, block_s=0).result
     assert [await machine.result(name) for name in machine.jobs] == [right] * 3
     machine.audit_cores()
 

@@ -116,4 +116,4 @@ def test_a_job_that_cannot_be_saved_is_not_stopped_unasked(cluster, tmp_path, mo
         assert eventually(lambda: client.job(job).state == "suspended") and client.job(job).saved > status.iteration
         client.resume(job)
         assert client.wait(job, 120).rollbacks == 0
-        assert client.digest(job) == ebbtide.run(swell.Swell(1000)).digest
+        assert client.digest(job) == ebbtide.run(swell.Swell, 1000).digest

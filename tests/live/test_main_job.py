@@ -56,7 +56,7 @@ def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(e
     until = partial(unless_hung, lambda: [process.pid for process in marked(cluster.name)])
     with cluster.client() as client:
         fixed = client.submit(f"{JOBS}:Paced", {**params, "brake": ""}, workers=8, policy="fixed").id
-        expected = ebbtide.run(paced.Paced(**{**params, "brake": ""}))
+        expected = ebbtide.run(paced.Paced, **{**params, "brake": ""})
         assert assert_same_bits(client, fixed, expected).resizes == 0
 
         job = client.submit(f"{JOBS}:Paced", params, workers=8, max_workers=120, policy="balanced").id
@@ -77,7 +77,7 @@ def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(e
 
 def test_large_blocks_are_saved_as_they_were_at_the_boundary(client):
     job = client.submit(f"{JOBS}:Restless", {"iterations": 5}, workers=2, policy="fixed").id
-    assert_same_bits(client, job, ebbtide.run(paced.Restless(5)))
+    assert_same_bits(client, job, ebbtide.run(paced.Restless, 5))
 
 
 def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client):
@@ -95,7 +95,7 @@ def test_large_blocks_move_and_are_restored_whole(client, brake):
     eventually(lambda: client.job(job).saved)
     os.kill(members(client, job)[0].pid, signal.SIGKILL)
     brake.unlink()
-    assert assert_same_bits(client, job, ebbtide.run(paced.Bulky(""))).rollbacks == 1
+    assert assert_same_bits(client, job, ebbtide.run(paced.Bulky, "")).rollbacks == 1
 
 
 def test_no_iteration_waits_for_a_boot(start_cluster, brake):
@@ -131,6 +131,6 @@ def test_a_faulty_job_fails_with_its_cause_and_harms_no_other(fault, cause, star
         assert cause in status.error
         assert client.seats(job) == []
         brake.unlink()
-        expected = ebbtide.run(paced.Paced(**params))
+        expected = ebbtide.run(paced.Paced, **params)
         assert assert_same_bits(client, bystander, expected).rollbacks == 0
         eventually(lambda: not client.machines())

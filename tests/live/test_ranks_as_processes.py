@@ -78,7 +78,7 @@ def test_a_python_job(cluster, client, pace, tmp_path):
     entry, params = f"{copy_of(swell, tmp_path)}:Swell", {"steps": 2000, "pace": str(pace)}
     job = client.submit(entry, params, workers=4, **SIZING).id
     disturb(client, job, pace)
-    expected = ebbtide.run(swell.Swell(2000))
+    expected = ebbtide.run(swell.Swell, 2000)
     assert client.result(job) == expected.result
     assert client.outputs(job) == [(one.iteration, one.block, one.value) for one in expected.outputs]
     assert_audited(cluster, job, expected.digest)

@@ -44,6 +44,6 @@ def test_a_solver_that_lies_in_a_library_is_examined(tmp_path):
 
 
 def test_a_python_job_runs_locally_though_mpi4py_loads_open_mpi():
-    lines = "import ebbtide, tests.upgrade.jobs as jobs; print(ebbtide.run(jobs.Plate(3)).iterations)"
+    lines = "import ebbtide, tests.upgrade.jobs as jobs; print(ebbtide.run(jobs.Plate, 3).iterations)"
     environment = os.environ | {"MPI4PY_LIBMPI": "libmpi.so.40"}
     assert subprocess.check_output([sys.executable, "-c", lines], env=environment, timeout=120) == b"3\n"

@@ -5,8 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-import ebbtide
-from tests.job.rig import job_of
+from tests.job.rig import job_of, run_plainly
 
 HAS_HUGE_PAGES = Path("/sys/kernel/mm/transparent_hugepage").exists()
 
@@ -23,7 +22,7 @@ def test_only_a_large_heap_is_advised_to_have_huge_pages(megabytes, is_advised):
         arrays = state["arrays"] = state.get("arrays") or [np.ones(1 << 17) for _ in range(megabytes)]
         state["flags"] = flags_at(arrays[megabytes // 2].ctypes.data)
 
-    assert ("hg" in ebbtide.run(job_of(1, step), 2).states[0]["flags"]) == (is_advised and HAS_HUGE_PAGES)
+    assert ("hg" in run_plainly(job_of(1, step), 2).states[0]["flags"]) == (is_advised and HAS_HUGE_PAGES)
 
 
 def test_arrays_that_have_filled_the_heaps_padding_are_advised_too():
@@ -34,4 +33,4 @@ def test_arrays_that_have_filled_the_heaps_padding_are_advised_too():
             arrays.append(np.ones(1 << 13))
         state["flags"] = flags_at(arrays[-10].ctypes.data)
 
-    assert ("hg" in ebbtide.run(job_of(1, step), 2).states[0]["flags"]) == HAS_HUGE_PAGES
+    assert ("hg" in run_plainly(job_of(1, step), 2).states[0]["flags"]) == HAS_HUGE_PAGES

@@ -40,7 +40,7 @@ class Job(ebbtide.Job):
     def result(self, block, state): return block.gather({seen})
 
 if __name__ == "__main__":
-    print(ebbtide.run(Job()).result)
+    print(ebbtide.run(Job).result)
 """
 CASES = {
     "C's hidden state outlasts the constructor": (

@@ -48,7 +48,7 @@ def test_a_job_that_declares_state_only_is_saved_without_images(client, shared_c
     assert stored and sum(file.stat().st_size for file in stored) < 50_000
     brake.unlink()
     assert (status := client.wait(job, 200)).state == "completed", status.error
-    right = ebbtide.run(jobs.Counts(2000))
+    right = ebbtide.run(jobs.Counts, 2000)
     assert client.answer(job).digest == right.digest and list(client.outputs(job)) == right.outputs
 
 

@@ -9,7 +9,7 @@ import pytest
 
 import ebbtide
 from ebbtide.job import sharing
-from tests.job.rig import each_block, job_of
+from tests.job.rig import each_block, job_of, run_plainly
 
 GAIN = 1
 
@@ -135,6 +135,6 @@ def test_values_that_steps_no_longer_use_are_let_go():
         state["kept"] = sum(one() is not None for one in block.cache)
         return block.iteration == 30
 
-    (state,) = ebbtide.run(job_of(1, step, lambda block: {"levels": [], "seldom": []}, cache=lambda block: [])).states
+    (state,) = run_plainly(job_of(1, step, lambda block: {"levels": [], "seldom": []}, cache=lambda block: [])).states
     assert state["kept"] <= 10
     assert state["levels"][0] == state["levels"][-1] and len(set(state["seldom"])) == 1

@@ -11,7 +11,7 @@ import ebbtide
 from ebbtide.fabric import library
 from ebbtide.rank.trees import RADIX, pack_names, pack_numbers, relays
 from tests.fabric.harness import run_ranks
-from tests.job.rig import job_of
+from tests.job.rig import job_of, run_plainly
 
 MIXED_CALLS = sys.executable, Path(__file__).with_name("mixed_calls.py")
 
@@ -44,7 +44,7 @@ def test_a_plain_call_on_a_group_of_an_earlier_hook_is_refused(call):
         block.cache = block.Split()
 
     with pytest.raises(ebbtide.JobError, match="a group lasts only until"):
-        ebbtide.run(job_of(2, step), 2)
+        run_plainly(job_of(2, step), 2)
 
 
 @pytest.mark.parametrize(("blocks", "machines", "workers"), [(72, 1, 8), (72, 3, 8), (960, 15, 120), (120, 120, 120)])

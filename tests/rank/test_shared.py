@@ -71,7 +71,7 @@ class Job(ebbtide.Job):
 
 def test_a_call_keeps_its_effects_in_every_block_and_one_without_any_is_made_once(tmp_path):
     (tmp_path / "job.py").write_text(SCRIPT)
-    main = "import ebbtide, job, json; print(json.dumps(ebbtide.run(job.Job()).states))"
+    main = "import ebbtide, job, json; print(json.dumps(ebbtide.run(job.Job).states))"
     states = json.loads(subprocess.check_output([sys.executable, "-c", main], cwd=tmp_path, timeout=200))
     for (shared, plain), _ in states:
         assert shared == plain

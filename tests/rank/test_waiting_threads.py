@@ -27,4 +27,4 @@ class Listens(ebbtide.Job):
 
 
 def test_a_listening_thread_is_no_deadlock():
-    assert ebbtide.run(Listens()).result == "heard"
+    assert ebbtide.run(Listens).result == "heard"

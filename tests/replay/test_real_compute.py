@@ -50,7 +50,7 @@ class Counted(Synthetic):
 
 @pytest.mark.parametrize(("kind", "unit"), [("stencil", "stream_memory"), ("sweep", "do_arithmetic")])
 def test_the_amount_of_work_follows_from_the_costs_alone(kind, unit):
-    answer, done = ebbtide.run(Counted(job(kind), 1, speed=100, real=True)).result
+    answer, done = ebbtide.run(Counted, job(kind), 1, speed=100, real=True).result
     assert done == {unit: 5 * 2.5 / 100 * compute.UNITS_A_SECOND}
     assert answer == reference_answer(job(kind), 1, 4)
 

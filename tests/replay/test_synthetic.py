@@ -27,7 +27,7 @@ def parsed(spec):
 
 
 def answer(spec, speed=None, kind=Synthetic):
-    return ebbtide.run(kind(spec, 1, speed, ranks=5)).result
+    return ebbtide.run(kind, spec, 1, speed, ranks=5).result
 
 
 @pytest.mark.parametrize("kind", ["stencil", "relaxation"])
@@ -89,7 +89,7 @@ class Damaged(Synthetic):
 
 @pytest.mark.parametrize("row", [0, 3, 63])
 def test_one_wrong_bit_in_a_block_changes_the_answer(row):
-    assert ebbtide.run(Damaged(row)).result != reference_answer(job("sweep"), 1, 5)
+    assert ebbtide.run(Damaged, row).result != reference_answer(job("sweep"), 1, 5)
 
 
 @pytest.mark.parametrize(("workers", "blocks", "ranks"), [(2, 11, 11), (24, 288, 192), (300, 9000, 1800)])

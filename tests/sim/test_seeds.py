@@ -93,5 +93,5 @@ def test_a_seed_fixes_the_whole_run_whatever_the_hash_order_and_whatever_ran_bef
 @pytest.mark.parametrize("chatty", [False, True])
 def test_the_judges_answer_is_that_of_real_ranks(chatty):
     job = Ring(5, 12, padding=10, chatty=chatty)
-    run = ebbtide.run(job)
+    run = ebbtide.run(Ring, 5, 12, padding=10, chatty=chatty)
     assert job.answer() == (run.result, [(one.iteration, one.block, one.value) for one in run.outputs], run.digest)

@@ -102,7 +102,7 @@ def describe(client, job):
     """What the release says of one job, beside what the job computes when it runs to its end with no cluster."""
     status = client.job(job)
     params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at")}
-    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2])(**params))
+    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2]), **params)
     return {
         "status": msgspec.to_builtins(status),
         "logs": [line.text for line in client.logs(job)],

@@ -232,7 +232,7 @@ def test_a_job_that_was_cut_short_shows_what_it_had_saved(stored, upgraded, name
     assert plain(list(upgraded.outputs(name))) == [
         output for output in stored.jobs[name]["whole"]["outputs"] if output[0] < saved
     ]
-    assert plain(upgraded.state(name, 1)) == plain(ebbtide.run(Chain(saved)).states[1])
+    assert plain(upgraded.state(name, 1)) == plain(ebbtide.run(Chain, saved).states[1])
 
 
 @pytest.mark.parametrize("name", ["completed-archived", "completed", "killed"])

@@ -1,7 +1,6 @@
 """Reads job files, and turns a job's code and options into a submission."""
 
 import importlib.util
-import inspect
 import operator
 import os
 import re
@@ -26,7 +25,6 @@ from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
 from ebbtide.job.loading import first_build
-from ebbtide.job.loading.parsing import is_set_in_main_block
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.project import Plan, outside_imports
 from ebbtide.job.params import pack, same
@@ -40,6 +38,7 @@ from ebbtide.job.spec import (
     Limits,
     Variables,
 )
+from ebbtide.job.targets import locate_class, package_root
 from ebbtide.protocol import api
 
 DEFAULT_WORKERS = 8
@@ -131,19 +130,10 @@ def as_target(job: str | type[Job]) -> str:
     if not isinstance(job, type):
         raise ConfigError("each worker builds the job itself, so submit its class and its parameters, not an instance")
     try:
-        file = inspect.getfile(job)
-    except (OSError, TypeError):
-        raise ConfigError(f"{job.__name__} is not defined in a file, so it cannot be shipped; move it to one") from None
-    module = sys.modules[job.__module__]
-    if not (names := [name for name, value in vars(module).items() if value is job]):
-        raise ConfigError(
-            f"no name at the top of {file} means this class, {job.__qualname__}, so a worker cannot find it. "
-            "Give it one there, or submit a class that takes parameters"
-        )
-    name = job.__name__ if job.__name__ in names else names[0]
-    if job.__module__ == "__main__" and is_set_in_main_block(Path(file), name):
-        raise ConfigError(f"{name} is set in the main block of {file}, which workers do not run; move it above that")
-    return f"{_marked(Path(file), module.__spec__.name if module.__spec__ else '')}:{name}"
+        file, module, name = locate_class(job)
+    except JobError as error:
+        raise ConfigError(str(error)) from None
+    return f"{_marked(file, module)}:{name}"
 
 
 def check_params(params: dict[str, Any]) -> dict[str, Any]:
@@ -311,12 +301,11 @@ def _file_of(module: Path) -> str | None:
 
 def _marked(file: Path, module: str) -> str:
     """The path of a module's file, marked so that a worker imports it within its package, if it has one."""
-    names = module.split(".") + ["__init__"] * (file.stem == "__init__")
-    if len(names) == 1 or names[0] == "ebbtide" or list(file.with_suffix("").parts[-len(names) :]) != names:
+    if not (root := package_root(file, module)):
         return str(file)
-    if not any((folder / "__init__.py").exists() for folder in file.parents[: len(names) - 1]):
+    if not any((root / folder / "__init__.py").exists() for folder in file.relative_to(root).parents[:-1]):
         return str(file)  # plain folders run no code, and may hold far more than the job needs
-    return f"{file.parents[len(names) - 1]}{PACKAGE_MARK}{Path(*file.parts[-len(names) :])}"
+    return f"{root}{PACKAGE_MARK}{file.relative_to(root)}"
 
 
 def _limits(config: JobConfig, blocks: int) -> Limits:

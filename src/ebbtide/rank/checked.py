@@ -3,7 +3,7 @@
 import os
 import random
 import time
-from typing import Any, Self
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -46,17 +46,10 @@ def take_watch(params: dict[str, Any]) -> Watch | None:
 class CheckedJob(Job):
     """The plain run emits a checksum of each state and vote. A later run emits the first that differ from those."""
 
-    _job: Job
-    _watch: Watch
-    _expected: Any = None
-    _has_differed = False
-
-    @classmethod
-    def around(cls, job: Job, watch: Watch) -> Self:
-        """This is no constructor, since `ebbtide.run` records the call of every job's constructor."""
-        checked = cls()
-        checked.blocks, checked.state_only, checked._job, checked._watch = job.blocks, job.state_only, job, watch
-        return checked
+    def __init__(self, job: Job, watch: Watch) -> None:
+        self.blocks, self.state_only, self._job, self._watch = job.blocks, job.state_only, job, watch
+        self._expected: Any = None
+        self._has_differed = False
 
     def constant(self, block: Block) -> Any:
         if self._watch.expected:

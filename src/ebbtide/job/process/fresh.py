@@ -39,7 +39,7 @@ def call(
     A stack names files from `code_folder`. `variables` are added to the process's environment.
     """
     if _NESTED in os.environ:
-        raise JobError('importing the job\'s file submits a job; put that under `if __name__ == "__main__":`')
+        raise JobError('importing the job\'s file submits or runs a job; put that under `if __name__ == "__main__":`')
     record = crashes.CrashRecord(re.escape(str(code_folder)))
     with open(record.file, "rb"), open(linux.memfd_create("call"), "w+b", buffering=0) as exchange:
         # The request and the answer follow each other in one file, whose position the two processes share.
