@@ -27,9 +27,9 @@ EXPECTED = {
     "hosts/*/cordon hosts/*/uncordon teardown",
     Right.SEE: "GET: jobs/* jobs/*/explain jobs/*/series jobs/*/ranks",
     Right.READ: "POST: jobs/*/hold; GET: objects/* jobs/*/logs jobs/*/resizes jobs/*/seats jobs/*/scale/* "
-    "jobs/*/result jobs/*/outputs jobs/*/blocks/* jobs/*/checkpoint jobs/*/files jobs/*/printed",
+    "jobs/*/result jobs/*/outputs jobs/*/blocks/* jobs/*/checkpoint jobs/*/files jobs/*/printed jobs/*/edits/*",
     Right.STEER: "POST: jobs/*/scale jobs/*/unpin jobs/*/limits jobs/*/suspend jobs/*/resume jobs/*/cancel "
-    "jobs/*/stdin",
+    "jobs/*/stdin jobs/*/edits; PUT: jobs/*/edited/*",
     Right.DELETE: "POST: jobs/*/delete",
     Right.SHARE: "POST: jobs/*/share",
 }
@@ -37,6 +37,7 @@ BODIES = {
     "scale": {"workers": 2},
     "limits": {"stretch": 2},
     "share": {"user": "bob", "allow": "delete"},
+    "edits": {"files": [{"name": "x"}]},
     "stdin": {"offset": 0, "data": ""},
 }
 

@@ -2,8 +2,10 @@
 
 import itertools
 
+from msgspec import structs
+
 from ebbtide.job.spec import Ending, JobSpec, Limits, Program
-from ebbtide.protocol.control import Assignment, Directive, TaskOrder
+from ebbtide.protocol.control import Assignment, Directive, Edit, TaskOrder
 from ebbtide.runtime.actions import OrderRanks, Send
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim.kernel import Kernel
@@ -33,6 +35,7 @@ class Stage:
         self.term = 0
         self.recording, self.save_now = True, False
         self.limit_s = None
+        self.edits = []
         self._numbers, self._serials = itertools.count(1), itertools.count(1)
         self._first_named = {}
         self.begin_term(workers)
@@ -56,6 +59,10 @@ class Stage:
         new = [self._task("worker") for _ in range(workers - len(kept))]
         self._assign(kept + new, self._task("coordinator") if move_coordinator else self.report.task)
         return [self.tasks[task] for task in new]
+
+    def put(self):
+        self.edits.append(Edit(f"edit-{len(self.edits)}", "", 0.0, (self.report and self.report.iteration) or -1))
+        self.direct()
 
     def run(self, for_s=600.0, until=None):
         return self.kernel.run(for_s, until or (lambda: self.ended))
@@ -144,6 +151,7 @@ class Stage:
             claim=self._claim,
             save_now=self.save_now,
             limit_s=self.limit_s,
+            edits=tuple(self.edits),
         )
         for task in tasks.values():
             if task.order.role == "coordinator":
@@ -163,6 +171,8 @@ class Stage:
         if report.phase not in ("waiting", "succeeded"):
             if not self.report or (report.task, report.serial) > (self.report.task, self.report.serial):
                 self.report = report
+            for number, taken in report.edits.items() if self.recording else ():
+                self.edits[number - 1] = structs.replace(self.edits[number - 1], taken=taken)
             if self.recording and report.offer and (not self.saved or report.offer.rank > self.saved.rank):
                 self.saves = [*(ref for ref in self.saves if ref.iteration < report.offer.iteration), report.offer]
             for task, number in list(self._first_named.items()):

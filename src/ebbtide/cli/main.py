@@ -41,6 +41,7 @@ COMMANDS = {
         "pin": "manage:pin",
         "unpin": "manage:unpin",
         "limits": "manage:limits",
+        "put": "put:put",
         "suspend": "manage:suspend",
         "resume": "manage:resume",
         "cancel": "manage:cancel",

@@ -10,6 +10,7 @@ import click
 import msgspec
 
 from ebbtide.job.spec import Limits
+from ebbtide.protocol import api
 
 NONE = "-"
 INTERRUPTED = 130  # the exit status after Ctrl-C
@@ -160,3 +161,13 @@ class Bar:
             self._progress.console.out(text, highlight=False)
         else:
             remark(text)
+
+
+def edit(status: api.EditStatus) -> str:
+    outcome = {
+        "waiting": "is stored, and waits for the job's next boundary",
+        "taken": f"was taken after {count(status.iteration or 0, 'iteration')}",
+        "missed": "came too late, since the job has ended",
+        "dropped": "could not be taken, and is left out",
+    }[status.state]
+    return f"{status.number} ({one_line(status.files)}) {outcome}"

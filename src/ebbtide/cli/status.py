@@ -184,6 +184,7 @@ def _print_status(job: api.JobStatus) -> None:
             (f"Each {job.spec.part}", _needs(job.spec)),
             ("Machines", ", ".join(f"{machine} ({workers})" for machine, workers in job.machines.items())),
             ("Request", f"{request.workers} workers, {request.state}: {request.reason}" if request else None),
+            ("Last edit", output.edit(job.edit) if job.edit else None),
             (
                 "Iterations",
                 f"{job.iteration} done, {job.saved or 0} saved" + f", {job.copied} copied" * bool(job.copied),

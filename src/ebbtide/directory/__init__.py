@@ -9,6 +9,7 @@ moves with it. Each tree has an undo journal, from which the tree can be read as
     journal.py         writes the undo journal, and reads the past from it
     saving.py          stores what has changed in a tree between two checkpoints
     building.py        builds a tree: at the start, after a rollback, and for a rank that has moved
+    edits.py           puts the files of `ebbtide put` into a tree
     shipped.py         the files that the job was submitted with, from which every tree begins
     attempts.py        a folder for each attempt, and the fence against the older ones
     noting.py          private mode: notes how a rank uses each name

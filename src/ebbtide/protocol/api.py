@@ -239,6 +239,19 @@ class Origin(Struct, frozen=True):
     result_only: bool  # it takes no step. The default, if the other job had stopped and is not being extended
 
 
+class EditStatus(Struct, frozen=True):
+    """The files of one `ebbtide put`, and whether the job has them.
+
+    An edit is "missed" if the job has completed first, and "dropped" if the job could not take it and has failed.
+    """
+
+    number: int
+    files: str  # the first one's name, and how many more there are
+    put_at: float
+    state: Literal["waiting", "taken", "missed", "dropped"]
+    iteration: int | None = None  # the whole iterations that the job had done when it last took the edit
+
+
 class JobStatus(JobSummary, frozen=True, kw_only=True):
     """One job in full."""
 
@@ -259,6 +272,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     is_store_full: bool = False  # that is the `save_trouble`
     copied: int | None = None  # the iteration of its fast copy, to which a crash would take it back
     copy_s: float | None = None  # how long that copy took to make, in the background
+    edit: EditStatus | None = None  # the newest
 
 
 class LogLine(Struct, frozen=True, omit_defaults=True):

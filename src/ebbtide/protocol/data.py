@@ -5,6 +5,9 @@
     GET  /v1/jobs/{job}/printed?unsaved=1                       -> SavedPrintouts    see `ebbtide.store.printed`
     GET  /v1/objects/{key}?offset=N&length=N                    -> those bytes of an object that one of them names
     POST /v1/jobs/{job}/hold?iteration=N                        -> null              keeps that checkpoint for `HOLD_S`
+    POST /v1/jobs/{job}/edits                   NewEdit         -> EditStatus        once it is stored and recorded
+    GET  /v1/jobs/{job}/edits/{number}?wait=S                   -> EditStatus        waits up to S until it is taken
+    PUT  /v1/jobs/{job}/edited/{chunk}          the bytes       -> null              of an edit's large files
     POST /v1/uploads                            UploadRequest   -> Upload            with the submission's key
     PUT  /v1/uploads/{upload}/{object}          the bytes       -> null
     POST /v1/uploads/{upload}/abandon                           -> null
@@ -18,9 +21,11 @@ from msgspec import Meta, Struct
 
 from ebbtide.job.spec import CheckpointRef, JobSpec
 from ebbtide.protocol.api import JobState
+from ebbtide.store.edits import EditedFile
 from ebbtide.store.manifest import Extent, Manifest, Shelf
 
 INPUT_PIECE_BYTES = 1 << 20  # of a standard input that is sent while its program runs
+MAX_EDITED_FILES = 10_000  # in one edit
 HOLD_S, RENEW_HOLD_S = 15.0, 2.0
 MISSING_STATUS = 410  # the store has no such object, or a shorter one
 UNREADABLE_STATUS = 424  # the store answers, but cannot read this object; its copy or parity may do
@@ -72,3 +77,9 @@ class InputPiece(Struct, frozen=True):
     offset: int
     data: bytes  # empty at the end of the input
     cut: bool = False  # in place of a piece: the sender has stopped, and the input will never end
+
+
+class NewEdit(Struct, frozen=True, forbid_unknown_fields=True):
+    """Files that a job is to get together, at one boundary."""
+
+    files: list[EditedFile]

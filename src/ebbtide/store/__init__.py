@@ -21,6 +21,7 @@ The checkpoint store holds large objects, which are never overwritten:
     published           a checkpoint's result and output, as clients read them
     bundle              a job's large input files; `streamed_input` is a program's standard input
     trees, files        the files that a job wrote, as saved and as fetched; `legacy` reads those of older releases
+    edits               the files that `ebbtide put` has sent to a job
     printed             what a job's ranks have printed
     origin              the copied state of a job that starts from another job
     tree                the sorted map that holds the catalogue of archived jobs

@@ -60,6 +60,13 @@ class Span(Struct, frozen=True, array_like=True):
         first, end = offset // PAGE_BYTES - skipped, -(-(offset + length) // PAGE_BYTES) - skipped
         return Span(self.key, self.stream_bytes, offset, length, self.checksums[first * _SUM_BYTES : end * _SUM_BYTES])
 
+    @property
+    def is_well_formed(self) -> bool:
+        """For a span that a client has sent."""
+        pages = -(-(self.offset + self.length) // PAGE_BYTES) - self.offset // PAGE_BYTES
+        is_within = 0 <= self.offset < self.offset + self.length <= self.stream_bytes
+        return is_within and len(self.checksums) == pages * _SUM_BYTES
+
     def objects(self) -> dict[str, int]:
         """The key and size of each chunk that holds a part of the span."""
         chunks = range(self.offset // CHUNK_BYTES, -(-(self.offset + self.length) // CHUNK_BYTES))

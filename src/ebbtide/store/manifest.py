@@ -117,6 +117,10 @@ class Manifest(Struct, frozen=True):
         return [extent for extent in self.extents if extent.kind in ("state", "variables", "image")]
 
     @property
+    def has_images(self) -> bool:
+        return any(extent.kind == "image" for extent in self.extents) or any(rank.is_image for rank in self.kept)
+
+    @property
     def without_images(self) -> "Manifest":
         """What is kept of it once the job can never run again."""
         return msgspec.structs.replace(self, extents=[extent for extent in self.extents if extent.kind != "image"])

@@ -18,6 +18,7 @@ from ebbtide.control.core.archiver import LINGER_S
 from ebbtide.control.core.callers import OPERATOR, Caller, Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_events import edits
 from ebbtide.control.core.records import UserRecord
 from ebbtide.job.spec import JobSpec
 from ebbtide.protocol import api
@@ -41,7 +42,7 @@ def shown_to(core: Controller, caller: Caller, job: S) -> S:
         reason = summaries.obstacle(live) or reason  # the job has not run, so this quotes nothing of it
     cut: dict[str, object] = {"reason": reason, "late": job.late and "late", "how_to_resume": None, "unsavable": None}
     if isinstance(job, api.JobStatus):
-        cut |= {"spec": outline(job.spec), "error": None, "save_trouble": None, "request": None}
+        cut |= {"spec": outline(job.spec), "error": None, "save_trouble": None, "request": None, "edit": None}
     return structs.replace(job, is_outline=True, **cut)
 
 
@@ -63,6 +64,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         copied=job.work.copy.ref.iteration if job.work.copy else None,
         copy_s=job.work.copy.took_s if job.work.copy else None,
         request=request and scale_status(job, request),
+        edit=edits.status(job, len(job.record.edits)) if job.record.edits else None,
         shadow_s=job.record.shadow_s,
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
         is_too_short=job.is_too_short(now),

@@ -20,6 +20,7 @@ from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.checkpoint_reader import CheckpointReader
+from ebbtide.store.edits import EditedFile
 from ebbtide.store.mapped_files import PACKS, scrub_entries
 from ebbtide.store.redundancy import DamagedError, original, read_document
 from ebbtide.store.removed_files import RemovedFile
@@ -32,7 +33,7 @@ RETRY_S = 3600.0
 REST = 19  # times as long as it has worked, so it takes a twentieth of one connection and of one core
 _LONGEST_REST_S = 60.0
 _NAMED_JOBS = 5
-_DOCUMENT = re.compile("jobs/[^/]+/(stdin/|removed/|elsewhere/|unsaved/|stopped-)")
+_DOCUMENT = re.compile("jobs/[^/]+/(stdin/|edits/|removed/|elsewhere/|unsaved/|stopped-)")
 
 log = logging.getLogger(__name__)
 
@@ -144,6 +145,10 @@ class Scrubber:
             if key.startswith(f"jobs/{stored.full_id}/removed/"):
                 with suppress(DamagedError):  # which has just been noted
                     scrub.streams(read_document(self._blobs, key, RemovedFile).entry.spans)
+            if key.startswith(f"jobs/{stored.full_id}/edits/"):
+                with suppress(DamagedError):  # which has just been noted
+                    files = read_document(self._blobs, key, list[EditedFile])
+                    scrub.streams([file.stored for file in files if file.stored])
         if stored.may_run_again:
             scrub_entries(scrub, self._blobs, stored.full_id)
         for links in stored.kept_output:

@@ -33,6 +33,7 @@ The other modules
     copies.py        whether to make fast copies, how often, and on which machines
     rescue.py        saves the newest copy of a job that has failed, or has crashed while it was being suspended
     holds.py         drains and captures the ranks, before a wave or a checkpoint is announced
+    edits.py         at which boundary the job takes each edit that `ebbtide put` has sent
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status
     file_checks.py   whether a rank that fails or waits has missed another rank's file

@@ -6,6 +6,7 @@ from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
 from ebbtide.runtime.actions import CoordinatorAction, Send
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from ebbtide.runtime.coordinator.claim import JobClaim
+from ebbtide.runtime.coordinator.edits import Edits
 from ebbtide.runtime.coordinator.fences import Fences
 from ebbtide.runtime.coordinator.holds import Holds
 from ebbtide.runtime.coordinator.limit import Limit
@@ -45,7 +46,8 @@ class Attempt:
         self.rounds = Rounds(now)
         self.reconfig = Reconfiguration(order.task, self.out, shortest_wave_s(spec))
         self.checkpointer = Checkpointer(order.term, speed)
-        self.holds = Holds(self.out)
+        self.edits = Edits(order.term, self.is_program, self.out)
+        self.holds = Holds(self.out, self.edits)
         self.fences = Fences(spec.blocks)
         self.program = ProgramRun()
         self.meter = Meter(spec, speed)

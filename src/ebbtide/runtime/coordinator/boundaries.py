@@ -1,4 +1,4 @@
-"""Decides what happens at each boundary: nothing, a wave of moves, a checkpoint, or a change of coordinator.
+"""Decides what happens at each boundary: nothing, a wave of moves, a checkpoint, edits, or a change of coordinator.
 
 When every member has finished iteration k-1, the coordinator decides about the boundary before k+1. Usually it sends
 that iteration's `Go` at once. For a wave or a checkpoint it keeps the `Go` back and holds the ranks: see holds.py.
@@ -42,13 +42,13 @@ class Boundaries:
             self._schedule(now, iteration)
 
     def is_owed(self, now: float, all_wait: bool) -> bool:
-        """Whether a quiet program needs a boundary: for a resize, a stop, or a notice that its machine will end.
+        """Whether a quiet program needs a boundary: for a resize, a stop, an edit, or its machine's notice.
 
         It gets a periodic save only if it waits for input. Otherwise it may have hung, which a stall must undo.
         Ranks that `all_wait` in MPI are not saved unasked, since a resume should go back to before their deadlock.
         """
         attempt, holds, checkpointer, base = self._attempt, self._holds, self._checkpointer, self._checkpointer.base
-        if self._reconfig.pending or attempt.is_suspending(now):
+        if self._reconfig.pending or attempt.is_suspending(now) or attempt.edits.due(self._rounds.iteration):
             return True
         if all_wait or holds.unsavable or attempt.program.active_until <= (base.iteration if base else 0):
             return False
@@ -72,7 +72,7 @@ class Boundaries:
         """
         reconfig, checkpointer, is_suspending = self._reconfig, self._checkpointer, self._attempt.is_suspending(now)
         stands = self._rounds.iteration == hold.iteration
-        if self._is_wanted(hold, is_suspending):
+        if self._is_wanted(hold, is_suspending) or self._awaits_edits(hold):
             may_begin = bool(hold.wave) or checkpointer.all_recorded or not is_suspending
             self._holds.advance(now, stands and may_begin and not reconfig.unacknowledged)
             if hold.stage is Stage.CAPTURED and not hold.wave:
@@ -161,14 +161,23 @@ class Boundaries:
         holds, reconfig, is_suspending = self._holds, self._reconfig, self._attempt.is_suspending(now)
         # No save begins while a succession waits for the last to be recorded, or saves in a row would starve it.
         names_successor = reconfig.awaits_succession and self._checkpointer.idle and not is_suspending
-        if self._attempt.program.abort or names_successor:
+        if self._attempt.program.abort:
             return
-        saves = is_suspending or self._is_checkpoint_due(now, iteration) or self._is_copy_due(now, iteration)
-        saves &= holds.may_try(now, Purpose.SAVE)
-        may_move = not saves and holds.may_try(now, Purpose.MOVE) and not is_suspending
-        wave = reconfig.next_wave(self._meter) if may_move else None
-        if wave or saves:
-            holds.plan(iteration, reconfig.layout, wave)
+        if not names_successor:
+            saves = is_suspending or self._is_checkpoint_due(now, iteration) or self._is_copy_due(now, iteration)
+            saves &= holds.may_try(now, Purpose.SAVE)
+            may_move = not saves and holds.may_try(now, Purpose.MOVE) and not is_suspending
+            wave = reconfig.next_wave(self._meter) if may_move else None
+            if wave or saves:
+                holds.plan(iteration, reconfig.layout, wave)
+        if holds.current is None and self._attempt.edits.due(iteration) and holds.may_try(now, Purpose.EDIT):
+            holds.plan(iteration, reconfig.layout, images=False, only_edits=True)
+
+    def _awaits_edits(self, hold: Hold) -> bool:
+        """A hold that has lost its own reason still takes the edits that are due at its boundary."""
+        edits = self._attempt.edits
+        is_due = hold.can_take_edits and bool(edits.due(hold.iteration)) and not self._attempt.program.abort
+        return is_due or (edits.are_under_way and hold.stage is Stage.CAPTURING)
 
     def _is_checkpoint_due(self, now: float, iteration: int) -> bool:
         """Whether to take a checkpoint at the boundary before `iteration`."""
@@ -194,7 +203,7 @@ class Boundaries:
 
     def _is_wanted(self, hold: Hold, is_suspending: bool) -> bool:
         """Whether the reason for which the hold was planned still stands."""
-        if self._attempt.program.abort:
+        if self._attempt.program.abort or hold.only_edits:
             return False
         if hold.wave:
             return hold.wave.handoff is self._reconfig.handoff

@@ -1,4 +1,4 @@
-"""Holds a job's ranks at a boundary, for one wave of moves or for one checkpoint. See journal/holding-ranks.md.
+"""Holds a job's ranks at a boundary, for a wave of moves, a checkpoint or edits. See journal/holding-ranks.md.
 
 A `Go` is never taken back, but a rank's snapshot may be refused. So the coordinator first keeps the `Go` back, and has
 the ranks drained and captured. It announces the epoch or the checkpoint only once every member has succeeded.
@@ -9,6 +9,8 @@ the ranks drained and captured. It announces the epoch or the checkpoint only on
 However a hold ends, the ranks go on in a *placement* with a new number: new segments, links and keys. Its workers open
 it while the hold is only planned, so the ranks stand for two round trips: `Hold` and `Still`, `AllStill` and `Held`,
 and then `Go` with `Attach`. An image has its open files by name, so no rank is captured while another still runs.
+
+Any hold takes the edits that are due, between `Still` and `AllStill`. Nothing ends a hold while they are under way.
 """
 
 import math
@@ -19,6 +21,7 @@ import numpy as np
 
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import CoordinatorAction, Note, Send
+from ebbtide.runtime.coordinator.edits import Edits
 from ebbtide.runtime.coordinator.handoff import Wave
 from ebbtide.runtime.coordinator.rounds import EpochLayout
 
@@ -33,6 +36,7 @@ ENDING_S = 5.0  # a rank that takes longer to end, as when a child outlives it, 
 class Purpose(Enum):
     MOVE = "move"
     SAVE = "save"
+    EDIT = "edit"
 
 
 class Stage(Enum):
@@ -51,6 +55,7 @@ class Hold:
     layout: EpochLayout  # up to that boundary
     wave: Wave | None  # None for a checkpoint
     images: bool  # every rank is to be saved whole
+    only_edits: bool = False
     stage: Stage = Stage.PLANNED
     number: int = 0  # that of the placement which is to follow it, once that is being opened
     unanswered: set[int] = field(default_factory=set)
@@ -63,7 +68,11 @@ class Hold:
 
     @property
     def purpose(self) -> Purpose:
-        return Purpose.MOVE if self.wave else Purpose.SAVE
+        return Purpose.MOVE if self.wave else Purpose.EDIT if self.only_edits else Purpose.SAVE
+
+    @property
+    def can_take_edits(self) -> bool:
+        return self.stage is Stage.PLANNED or (self.stage is Stage.CAPTURING and bool(self.running))
 
 
 @dataclass
@@ -72,16 +81,17 @@ class _Placement:
     unopened: set[int]
     contacts: dict[int, bytes] = field(default_factory=dict)
     is_chosen: bool = False  # the ranks attach to it as soon as it is open
+    edits_at: int | None = None  # the ranks first take the edits that are due before this iteration
 
 
 class Holds:
     """Owns the one hold in progress, the placement that will follow it, and when to try again after a refusal."""
 
-    def __init__(self, out: list[CoordinatorAction]) -> None:
+    def __init__(self, out: list[CoordinatorAction], edits: Edits) -> None:
         self.current: Hold | None = None
         self.placement_number = 0  # the highest that this attempt has used
         self.unsavable: str | None = None  # why the last hold for a checkpoint was refused, if it was
-        self._out = out
+        self._out, self._edits = out, edits
         self._placement: _Placement | None = None  # the newest, until the ranks are told to attach to it
         self._released: Hold | None = None  # the last that detached the ranks
         self._retry_at = dict.fromkeys(Purpose, -math.inf)
@@ -101,19 +111,30 @@ class Holds:
     def forget_refusals(self, purpose: Purpose) -> None:
         self._retry_at[purpose], self._refusals[purpose] = -math.inf, 0
 
-    def place(self, layout: EpochLayout) -> None:
-        """Has the ranks attach to a new placement, as soon as it is open."""
-        self._open(layout.epoch.owners).is_chosen = True
+    def place(self, layout: EpochLayout, edits_at: int | None = None) -> None:
+        """Has the ranks attach to a new placement, as soon as it is open.
 
-    def plan(self, iteration: int, layout: EpochLayout, wave: Wave | None = None, images: bool = True) -> Hold:
-        self.current = hold = Hold(iteration, layout, wave, images and wave is None)
+        Restored ranks take edits only then, since they must first have reopened the files that the edits replace.
+        """
+        placement = self._open(layout.epoch.owners)
+        placement.is_chosen, placement.edits_at = True, edits_at
+
+    def plan(
+        self,
+        iteration: int,
+        layout: EpochLayout,
+        wave: Wave | None = None,
+        images: bool = True,
+        only_edits: bool = False,
+    ) -> Hold:
+        self.current = hold = Hold(iteration, layout, wave, images and wave is None, only_edits)
         self._open_for(hold)
         return hold
 
     def advance(self, now: float, may_capture: bool) -> None:
         """Takes the hold as far as it can go. `may_capture` says that every member stands at its boundary."""
         hold = self.current
-        if hold is None or (placement := self._open_for(hold)) is None:
+        if hold is None or (placement := self._open_for(hold)) is None or self._edits.are_under_way:
             return
         limit_s = self._capture_s if hold.running else max(self._capture_s, READING_S)
         if hold.stage is Stage.PLANNED and may_capture:
@@ -121,7 +142,7 @@ class Holds:
             hold.running = set(hold.layout.members)
             movers = np.flatnonzero(hold.wave.owners != hold.layout.owners).tolist() if hold.wave else []
             self._out.append(Note("hold", {"iteration": hold.iteration, "purpose": hold.purpose.value}))
-            self._out.append(Send(hold.layout.members, peer.Hold(hold.number, movers, hold.images)))
+            self._out.append(Send(hold.layout.members, peer.Hold(hold.number, movers, hold.images, hold.only_edits)))
         elif hold.stage is not Stage.CAPTURING:
             return
         elif not hold.unanswered and not placement.unopened:
@@ -150,7 +171,8 @@ class Holds:
         if isinstance(answer, peer.Still):
             hold.running.remove(task)
             if not hold.running:
-                self._out.append(Send(hold.layout.members, peer.AllStill(hold.number)))
+                self._edits.send(hold.iteration, hold.layout.members)
+                self._capture_if_edited(hold)
             return False
         hold.unanswered.remove(task)
         hold.shares_files |= answer.shares_files
@@ -158,6 +180,14 @@ class Holds:
         if answer.refusal is not None:
             self._refuse(now, hold, answer.refusal, answer.is_ending)
         return answer.refusal is not None or not hold.unanswered
+
+    def add_edited(self, now: float, task: int, answer: peer.EditsTaken) -> None:
+        self._edits.add(task, answer)
+        if (hold := self.current) and hold.stage is Stage.CAPTURING:
+            hold.began = now  # the time that the edits have taken is no fault of the ranks
+            self._capture_if_edited(hold)
+        else:
+            self._attach_if_open(now)
 
     def release(self, now: float, layout: EpochLayout) -> None:
         """Ends the hold. The ranks go on under `layout`, which every worker has been told of."""
@@ -172,11 +202,15 @@ class Holds:
         else:
             self.place(layout)
 
+    def _capture_if_edited(self, hold: Hold) -> None:
+        if not (self._edits.are_under_way or hold.only_edits):
+            self._out.append(Send(hold.layout.members, peer.AllStill(hold.number)))
+
     def _refuse(self, now: float, hold: Hold, cause: str, is_ending: bool = False) -> None:
         hold.stage, hold.refusal = Stage.REFUSED, cause
         if is_ending:
             self._ending_since = min(self._ending_since, now)
-        if not (hold.wave or (is_ending and now < self._ending_since + ENDING_S)):
+        if hold.purpose is Purpose.SAVE and not (is_ending and now < self._ending_since + ENDING_S):
             self.unsavable = cause
         # Most causes soon pass, so the next boundary tries again. Later tries are spaced out, which lets moves in.
         gap = min(self._refusals[hold.purpose] ** 3, 1 / REFUSED_SHARE)
@@ -204,6 +238,10 @@ class Holds:
     def _attach_if_open(self, now: float) -> None:
         placement = self._placement
         if placement and placement.is_chosen and not placement.unopened:
+            if placement.edits_at is not None:
+                self._edits.send(placement.edits_at, sorted(placement.contacts))
+                if self._edits.are_under_way:
+                    return
             self._placement = None
             self._out.append(Send(sorted(placement.contacts), peer.Attach(self.placement_number, placement.contacts)))
             if hold := self._released:

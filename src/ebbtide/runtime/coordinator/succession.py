@@ -58,6 +58,8 @@ class Succession:
             unpublished=attempt.checkpointer.unpublished,
             copies=attempt.checkpointer.copies.schedule,
             copied_ago_s=now - attempt.checkpointer.copies.began_at,
+            edits_sent=attempt.edits.sent,
+            edits_unrecorded=attempt.edits.unrecorded,
             unrecorded=(attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest),
             directive=attempt.directive,
         )
@@ -72,6 +74,7 @@ class Succession:
         attempt.checkpointer.inherit(state.base, now + state.save_in_s, state.unpublished)
         attempt.checkpointer.copies.inherit(state.copies, now - state.copied_ago_s)
         attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest = state.unrecorded
+        attempt.edits.sent, attempt.edits.unrecorded = state.edits_sent, state.edits_unrecorded
         attempt.meter.restore(state.model)
         attempt.claim.restore(now + state.eligible_s)
         attempt.holds.placement_number, attempt.fences.number = state.placement, state.fence

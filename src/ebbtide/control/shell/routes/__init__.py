@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from ebbtide.control.core.callers import Right
 from ebbtide.control.shell.call import Call
-from ebbtide.control.shell.routes import cluster, jobs, listings, objects, submission, users, values
+from ebbtide.control.shell.routes import cluster, edits, jobs, listings, objects, submission, users, values
 
 
 class Route(NamedTuple):
@@ -69,6 +69,9 @@ ROUTES = [
     Route("GET", f"{_JOB}/printed", Right.READ, objects.printed),
     Route("POST", f"{_JOB}/hold", Right.READ, objects.hold),
     Route("POST", f"{_JOB}/stdin", Right.STEER, objects.add_input),
+    Route("POST", f"{_JOB}/edits", Right.STEER, edits.put),
+    Route("GET", _JOB + "/edits/{number:[0-9]{1,9}}", Right.READ, edits.status),
+    Route("PUT", _JOB + "/edited/{chunk}", Right.STEER, edits.write_chunk),
     Route("GET", "/objects/{key:.+}", Right.READ, objects.read_object),
     Route("POST", "/uploads", Right.SUBMIT, submission.begin_upload),
     Route("PUT", "/uploads/{upload}/{name}", Right.SUBMIT, submission.write_object),

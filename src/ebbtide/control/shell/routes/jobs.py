@@ -90,7 +90,7 @@ async def ranks(call: Call) -> api.Ranks:
 
 async def scale(call: Call) -> api.ScaleStatus:
     key, wait_s, body = call.key, call.wait_s, await call.body(api.Scale)
-    await _apply(call, lambda now: call.commands.scale(now, key, call.name, body.workers))
+    await apply_to_job(call, lambda now: call.commands.scale(now, key, call.name, body.workers))
     return await _scale_status(call, key, wait_s)
 
 
@@ -113,7 +113,7 @@ async def resume(call: Call) -> api.JobStatus:
 
 async def cancel(call: Call) -> api.JobStatus:
     try:
-        job = await _apply(call, lambda now: call.commands.cancel(now, call.key, call.name))
+        job = await apply_to_job(call, lambda now: call.commands.cancel(now, call.key, call.name))
     except DeletedError as deleted:
         return deleted.answer
     await call.leader.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
@@ -150,7 +150,7 @@ async def delete(call: Call) -> api.Deletion:
     return api.Deletion(job, erased, None if erased else retention.erasures.denial)
 
 
-async def _apply(call: Call, change: Callable[[float], T], others: Sequence[str] = ()) -> T:
+async def apply_to_job(call: Call, change: Callable[[float], T], others: Sequence[str] = ()) -> T:
     """Runs a command on the job in the path. A repeated idempotency key may refer to an older job of that name."""
     earlier = call.core.keys.known.get(call.key)
     return await call.apply([earlier.job if earlier and earlier.job else call.name, *others], change)
@@ -158,7 +158,7 @@ async def _apply(call: Call, change: Callable[[float], T], others: Sequence[str]
 
 async def _changed(call: Call, change: Callable[[float], Job], others: Sequence[str] = ()) -> api.JobStatus:
     try:
-        return await _apply(call, lambda now: views.status(call.core, now, change(now)), others)  # as kept for a repeat
+        return await apply_to_job(call, lambda now: views.status(call.core, now, change(now)), others)  # as kept
     except DeletedError as deleted:
         return deleted.answer
 

@@ -72,7 +72,7 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
         raise InvalidError(f"a job may start after at most {api.MAX_AFTER} others, not {len(submission.after)}")
     after = [await replace(call, right=Right.SEE).find(name) for name in submission.after]
     vet_after(call.core, after, source)
-    await _check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
+    await check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
     upload, owner = await _upload_for(call, submission)
     await call.leader.committed()
     code_key = records.code_key(owner, upload)
@@ -118,7 +118,7 @@ async def begin_upload(call: Call) -> Upload:
         if not await call.apply([job], is_new):
             return Upload(None)
         if not must_wait(call.now):
-            await _check_room(call, request.size)
+            await check_room(call, request.size)
             if name := await call.leader.apply(begin):
                 break
         await asyncio.sleep(_TURN_POLL_S)
@@ -130,13 +130,15 @@ async def begin_upload(call: Call) -> Upload:
 
 async def write_object(call: Call) -> None:
     """Stores one chunk of an upload."""
-    request, upload = call.request, call.request.match_info["upload"]
+    upload, name = call.request.match_info["upload"], call.request.match_info["name"]
+    await store_chunk(call, checked_key(records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + name))
+
+
+async def store_chunk(call: Call, key: str) -> None:
+    """Stores the request's body as one object."""
+    request = call.request
     if request.content_length is None or request.content_length > CHUNK_BYTES:
         raise TooLargeError(f"an object needs a Content-Length, of at most {CHUNK_BYTES} bytes")
-    key = checked_key(
-        records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + request.match_info["name"]
-    )
-
     async with slot("chunk"):
         buffer = _spare_buffers.pop() if _spare_buffers else mmap.mmap(-1, CHUNK_BYTES, mmap.MAP_PRIVATE)
         async with while_moving(request):
@@ -184,8 +186,8 @@ async def _keep_open(call: Call, upload: str) -> str:
     return job
 
 
-async def _check_room(call: Call, incoming_bytes: int) -> None:
-    """Refuses a new job whose data would use the space that is reserved for running jobs' checkpoints."""
+async def check_room(call: Call, incoming_bytes: int, what: str = "this job") -> None:
+    """Refuses new data that would use the space that is reserved for running jobs' checkpoints."""
     use = await store_use(call, 0)
     if use.free_bytes is None or use.free_bytes - incoming_bytes >= use.reserved_bytes:
         return
@@ -194,7 +196,7 @@ async def _check_room(call: Call, incoming_bytes: int) -> None:
     advice = f"`ebbtide delete` frees what ended jobs store. The largest: {jobs}" if jobs else "No job has ended"
     raise ConflictError(
         f"the checkpoint store is nearly full: {size_text(use.free_bytes)} is free, of which "
-        f"{size_text(use.reserved_bytes)} is kept for running jobs, and this job needs {size_text(incoming_bytes)} "
+        f"{size_text(use.reserved_bytes)} is kept for running jobs, and {what} needs {size_text(incoming_bytes)} "
         f"to begin. {advice}"
     )
 

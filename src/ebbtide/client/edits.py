@@ -1,0 +1,76 @@
+"""Turns the files that a user names for `ebbtide put` into an edit: their names in the job, and their contents."""
+
+import os
+import secrets
+import shutil
+import stat
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+
+from ebbtide.base.cluster_files import ClusterFiles
+from ebbtide.client.errors import ClientError
+from ebbtide.client.objects import ControllerObjects
+from ebbtide.client.transport import Transport, job_path
+from ebbtide.job.loading.shipping import version_of
+from ebbtide.job.spec import JobSpec
+from ebbtide.protocol.data import MAX_EDITED_FILES, NewEdit
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter
+from ebbtide.store.edits import EditedFile
+
+Files = Sequence[str | Path] | Mapping[str, str | Path]  # paths here; or, by its name in the job, each one's path here
+
+
+def new_edit(transport: Transport, job: str, spec: JobSpec, files: Files) -> NewEdit:
+    """The first few megabytes go in the request, and the rest is uploaded now."""
+    named = files.items() if isinstance(files, Mapping) else [(_name_in_job(spec, Path(path)), path) for path in files]
+    sources: dict[str, Path] = {}
+    for name, path in (found for top, given in named for found in _files_at(top, Path(given))):
+        if sources.setdefault(name, path).resolve() != path.resolve():
+            raise ClientError(f"both {sources[name]} and {path} would be the job's {name}")
+        if len(sources) > MAX_EDITED_FILES:
+            raise ClientError(f"one edit may have {MAX_EDITED_FILES:,} files at most")
+    if not sources:
+        raise ClientError("there is no file to put")
+    edited, room = [], CHUNK_BYTES
+    for name, path in sources.items():
+        version, status = version_of(path), path.stat()
+        mode = status.st_mode & 0o777
+        if status.st_size <= room:
+            edited.append(EditedFile(name, path.read_bytes(), mode=mode))
+            room -= status.st_size
+        else:
+            objects = ControllerObjects(transport, job_path(job, "edited"))
+            with open(path, "rb") as file, ChunkWriter(objects, secrets.token_hex(12)) as writer:
+                shutil.copyfileobj(file, writer)
+            edited.append(EditedFile(name, stored=writer.span, mode=mode))
+        if version_of(path) != version:
+            raise ClientError(f"{path} changed while it was being sent; put it again once it is whole")
+    return NewEdit(edited)
+
+
+def _name_in_job(spec: JobSpec, path: Path) -> str:
+    """A file in the folder that the job was submitted from keeps its place there. Any other has the name as typed."""
+    real = path.resolve() if path.name in ("", "..") else path.parent.resolve() / path.name
+    for folder in spec.program.directory if spec.program else ():
+        for known in (Path(os.path.abspath(path)), real) if ".." not in path.parts else (real,):
+            if known.is_relative_to(folder):
+                return str(known.relative_to(folder))
+    if path.is_absolute() or ".." in path.parts:
+        raise ClientError(f"{path} is not in the job's directory or in a folder that it owns; name it with --as")
+    return str(path)
+
+
+def _files_at(name: str, path: Path) -> Iterator[tuple[str, Path]]:
+    """A folder stands for all the files below it. A link to a folder is followed only if the user has named it."""
+    private = ClusterFiles(Path.cwd())
+    below = (one for one in sorted(path.rglob("*")) if not one.is_dir()) if path.is_dir() else [path]
+    for file in below:
+        if not file.exists():
+            raise ClientError(f"there is no file {file}")
+        if not stat.S_ISREG(file.stat().st_mode):
+            raise ClientError(f"cannot put {file}: it is a pipe, a socket or a device")
+        if file in private:
+            raise ClientError(f"cannot put {file}: it belongs to a cluster, whose files hold its secrets")
+        if (full := os.path.normpath(Path(name, file.relative_to(path)))) != full.encode(errors="replace").decode():
+            raise ClientError(f"the name {full!r} is not text in UTF-8")
+        yield full, file

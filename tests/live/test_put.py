@@ -1,0 +1,150 @@
+"""`ebbtide put` on a real cluster."""
+
+import os
+import signal
+
+import pytest
+
+from ebbtide.client import ClientError, RefusedError
+from tests.conftest import eventually, run_command
+from tests.job.test_shipping import write
+
+# Like OpenFOAM, it reads its controls again only if their time has risen by over 10 s.
+SOLVER = """
+import os, time
+from mpi4py import MPI
+seen, step, words, mesh = 0, 0, [], open("mesh")
+while words[-1:] != ["stop"]:
+    MPI.COMM_WORLD.barrier()
+    if (now := os.stat("system/controls").st_mtime) > seen + 10:
+        seen = now
+        words.append(open("system/controls").read())
+        print("read", words[-1], flush=True)
+    time.sleep(0.02)
+    if "stop" in MPI.COMM_WORLD.allgather(words[-1]) and words[-1] != "stop":
+        words.append(open("system/controls").read())
+with open(f"out{MPI.COMM_WORLD.rank}", "w") as out:
+    print(*words, mesh.read(), open("mesh").read(), file=out)
+"""
+STEERED = """
+import time
+from pathlib import Path
+import ebbtide
+
+class Steered(ebbtide.Job):
+    blocks = 3
+
+    def setup(self, block):
+        block.state = {}
+
+    def step(self, block):
+        time.sleep(0.05)
+        block.state.setdefault(word := Path("word").read_text(), block.iteration)
+        return word == "stop"
+
+    def result(self, block):
+        return block.allgather(block.state)
+"""
+
+
+@pytest.fixture(scope="module")
+def client(shared_cluster):
+    with shared_cluster.client() as connected:
+        yield connected
+
+
+def log_of(client, job):
+    return "".join(line.text for line in client.logs(job))
+
+
+def kill_a_worker(client, job):
+    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("folders", ["one", "each"])
+def test_a_program_is_steered_through_a_rollback_and_a_suspension(shared_cluster, client, tmp_path, folders):
+    write(tmp_path, {"solver.py": SOLVER, "system/controls": "first", "mesh": "coarse"})
+    job = client.run(["python", "solver.py"], 2, directory=tmp_path, folders=folders).id
+    eventually(lambda: log_of(client, job).count("read first") == 2)
+    client.suspend(job)
+    eventually(lambda: client.job(job).state == "suspended")
+    write(tmp_path, {"mesh": "fine"})
+    assert client.put(job, tmp_path / "mesh").state == "waiting"
+    client.resume(job)
+    assert client.wait_edited(job, 1).state == "taken"
+
+    write(tmp_path, {"system/controls": "second"})
+    words = "-C", shared_cluster.directory, "put", job, "controls", "--request-id", f"once-{folders}", "--wait"
+    for _ in range(2):
+        assert "edit 2 (system/controls) was taken" in run_command(*words, cwd=tmp_path / "system").stdout
+    eventually(lambda: "read second" in log_of(client, job))
+    kill_a_worker(client, job)
+    eventually(lambda: (now := client.job(job)).rollbacks and now.state == "running")
+    write(tmp_path, {"other": "stop"})
+    assert client.put(job, {"system/controls": tmp_path / "other"}).number == 3
+    assert client.wait(job, 120).state == "completed"
+    client.save_files(job, out := tmp_path / "fetched")
+    for rank in range(2):  # a rank that had the mesh open keeps the old one
+        assert (out / f"out{rank}").read_text() in ("first second stop coarse fine\n", "first stop coarse fine\n")
+    with pytest.raises(RefusedError, match="has ended"):
+        client.put(job, tmp_path / "mesh")
+
+
+def test_a_python_job_takes_an_edit_at_the_same_iteration_after_a_rollback(start_cluster, tmp_path):
+    write(tmp_path, {"job.py": STEERED, "word": "first"})
+    with start_cluster(controller={"save_every_s": 3600}).client() as client:
+        job = client.submit(f"{tmp_path}/job.py:Steered", workers=2, include=[str(tmp_path / "word")]).id
+        eventually(lambda: client.job(job).iteration > 10)
+        write(tmp_path, {"word": "second"})
+        second = client.wait_edited(job, client.put(job, {"word": tmp_path / "word"}).number).iteration
+        kill_a_worker(client, job)
+        eventually(lambda: f"took edit 1 again, after {second} iterations" in log_of(client, job))
+        write(tmp_path, {"word": "stop"})
+        client.put(job, {"word": tmp_path / "word"})
+        last = client.wait(job, 120).edit.iteration
+        assert client.result(job) == [{"first": 0, "second": second, "stop": last}] * 3
+
+
+def test_a_failed_job_gets_a_large_file_and_a_folder_before_it_runs_again(client, tmp_path):
+    job = client.run(["sh", "-c", "cat more/deep/a big > both"], 1, directory=tmp_path).id
+    assert client.wait(job, 120).state == "failed"
+    write(tmp_path, {"more/deep/a": "a", "more/empty": ""})
+    (tmp_path / "big").write_bytes(big := os.urandom(20 << 20))
+    for _ in range(2):
+        assert client.put(job, [tmp_path / "more", tmp_path / "big"], key="large").number == 1
+    client.resume(job)
+    assert client.wait(job, 120).state == "completed"
+    client.save_files(job, tmp_path / "fetched")
+    assert (tmp_path / "fetched/both").read_bytes() == b"a" + big
+
+
+def test_an_edit_that_cannot_be_taken_stops_the_job_and_changes_nothing_outside(client, tmp_path):
+    write(tmp_path, {"case/x": "x", "outside/x": "mine"})
+    script = f"ln -s {tmp_path}/outside away; echo ready; until [ -e go ]; do sleep 0.1; done"
+    job = client.run(["sh", "-c", script], 1, directory=tmp_path / "case").id
+    eventually(lambda: "ready" in log_of(client, job))
+    client.put(job, {"away/x": tmp_path / "case/x"})
+    failed = client.wait(job, 120)
+    assert "cannot take edit 1: away/x lies behind a link" in failed.error and failed.edit.state == "dropped"
+    client.put(job, {"go": tmp_path / "case/x"})
+    client.resume(job)
+    assert client.wait(job, 120).state == "completed"
+    assert (tmp_path / "outside/x").read_text() == "mine"
+
+
+def test_bad_requests_are_refused_at_once_and_make_no_edit(shared_cluster, client, tmp_path):
+    write(tmp_path, {"case/x": "x", "y": "y"})
+    job = client.run(["false"], 1, directory=tmp_path / "case").id
+    os.mkfifo(tmp_path / "case/pipe")
+    for files, why in [
+        (tmp_path / "case/absent", "there is no file"),
+        (tmp_path / "case/pipe", "it is a pipe"),
+        (tmp_path / "y", "is not in the job's directory"),
+        ({"../y": tmp_path / "y"}, "has `..` in it"),
+        ({"n" * 300: tmp_path / "y"}, "too long"),
+        ({"token": shared_cluster.directory / "client.json"}, "belongs to a cluster"),
+        ([], "no file to put"),
+    ]:
+        with pytest.raises(ClientError, match=why):
+            client.put(job, files)
+    assert client.wait(job, 120).edit is None
