@@ -1,6 +1,6 @@
 # A timer's SIGKILL passes for a kill from outside, and an outside SIGUSR2 for the rank's own
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model).
 
@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** SIGKILL arrives with no stop, so its sender is unknown. And the tracer follows the senders of only SIGKILL, SIGTERM, SIGINT, SIGHUP and SIGQUIT.
 
-**No fix was built.** To excuse a process that has such a timer would also excuse a real kill of it, and the job would silently lack its work. The timer's due time would tell them apart.
-To follow SIGUSR1 and SIGUSR2 would stop each of a program's own, and drop them at a move.
+**Fix of the second.** The tracer follows every signal that can end a process, and [judges it as it arrives](caught-signal-completes-the-job.md).
 
-**Test.** `test_a_helper_may_end_itself_by_a_timer` and `test_sigusr2_from_outside_counts_as_a_kill`, in `tests/known_issues/test_ranks.py`.
+**Still open.** The timer's SIGKILL, which fails the job by name. To excuse a process that has such a timer would also excuse a real kill of it, and the job would silently lack its work.
+The timer's due time would tell them apart, but the tracer would have to follow its deletion, `exec` and moves too.
+
+**Test.** `test_sigusr2_from_outside_counts_as_a_kill_of_a_shell` in `tests/snapshot/test_own_kills.py`. What is open is `test_a_helper_may_end_itself_by_a_timer`, in `tests/known_issues/test_ranks.py`.

@@ -1,7 +1,5 @@
 """Limits of a rank that the design admits."""
 
-import os
-import signal
 import sys
 import tempfile
 from contextlib import suppress
@@ -22,7 +20,6 @@ from tests.launcher.rig import build, program_spec, run
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_hosts import error_of_an_unreadable_program
-from tests.snapshot.test_raced_position import ending_of_a_race
 
 PRINTS_ITS_MEMORY = """#include <mpi.h>
 #include <stdio.h>
@@ -131,11 +128,6 @@ def test_a_rank_runs_a_program_that_its_user_may_not_read():
         expect(not (error := HOSTS["user"].run(error_of_an_unreadable_program, folder)), str(error))
 
 
-@known("the tracer does not stop at a seek")
-async def test_a_write_may_race_with_a_seek_of_its_descriptor():
-    expect(not (error := (await ending_of_a_race()).error), str(error))
-
-
 @known("SIGKILL does not show its sender")
 async def test_a_helper_may_end_itself_by_a_timer():
     code = """import ctypes, os, signal, struct
@@ -148,12 +140,3 @@ os.wait()
     async with Run(sys.executable, "-c", code) as rank:
         await rank.finish()
         expect(rank.rank.outside_kill is None, "it passes for a kill from outside")
-
-
-@known("the tracer follows the senders of five signals")
-async def test_sigusr2_from_outside_counts_as_a_kill():
-    async with Run("/bin/sh", "-c", "echo ready; exec sleep 1000") as rank:
-        await rank.until_printed()
-        os.kill(rank.rank.pid, signal.SIGUSR2)
-        await rank.rank.ended
-        expect(rank.rank.outside_kill, "it passes for the rank's own")

@@ -135,3 +135,22 @@ subprocess.run(["unshare", "-Urpf", "sh", "-c", "sleep 100 & sleep 0.2"]); os.sy
 
 def test_a_program_may_end_its_own_helpers_in_any_way(tmp_path):
     assert run(program_spec([sys.executable, "-c", ENDS_ITS_HELPERS], 1), tmp_path)[0].status == 0
+
+
+STOPS_IN_GOOD_ORDER = """
+from mpi4py import MPI
+told = []
+signal.signal(NUMBER, lambda *_: told.append(1))
+MPI.COMM_WORLD.rank and ready()
+while not MPI.COMM_WORLD.allreduce(len(told)): time.sleep(0.01)
+"""
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGUSR1], ids=lambda number: number.name)
+def test_a_solver_that_catches_a_signal_from_outside_does_not_complete_early(tmp_path, number):
+    code = READY + STOPS_IN_GOOD_ORDER.replace("NUMBER", str(int(number)))
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(run, program_spec([sys.executable, "-c", code], 2), tmp_path)
+        os.kill(eventually(ready_rank, 60), number)
+        with pytest.raises(JobError, match=f"rank 1 was killed by {number.name}"):
+            running.result()

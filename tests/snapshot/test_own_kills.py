@@ -7,6 +7,7 @@ import sys
 import pytest
 from msgspec import structs
 
+from ebbtide.snapshot.errors import RankGone
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.tracer import Tracer
 from tests.snapshot.rig import Run
@@ -118,3 +119,93 @@ async def test_a_kill_of_a_helper_that_the_tracer_has_yet_to_meet_is_from_outsid
         monkeypatch.setattr(Tracer, "_adopt", adopt)
         await run.finish()
         assert run.rank.outside_kill == -signal.SIGKILL
+
+
+TAKERS = """
+import ctypes, select
+libc = ctypes.CDLL(None)
+def block(): signal.pthread_sigmask(signal.SIG_BLOCK, [NUMBER]); return (1 << NUMBER - 1).to_bytes(128, "little")
+def ready(): print("ready", flush=True)
+def until(condition):
+    while not condition(): time.sleep(0.01)
+def handle(): signal.signal(NUMBER, lambda *_: told.append(1))
+told = []
+"""
+WAYS_TO_CATCH = {
+    "a handler": "handle(); ready(); until(lambda: told)",
+    "after its own": "handle(); os.kill(os.getpid(), NUMBER); told.pop(); ready(); until(lambda: told)",
+    "sigwait": "block(); ready(); signal.sigwait([NUMBER])",
+    "sigwaitinfo with no info": "mask = block(); ready(); assert libc.sigwaitinfo(mask, None) == NUMBER",
+    "a signalfd": "taker = libc.signalfd(-1, block(), 0); ready(); os.read(taker, 256)",
+    "a poll of a signalfd": "taker = libc.signalfd(-1, block(), 0); ready(); select.select([taker], [], [])",
+    "sigpending": "block(); ready(); until(signal.sigpending)",
+}
+
+
+def catcher(way, number, mode):
+    code = TAKERS + WAYS_TO_CATCH[way] + "\nprint('acted', flush=True); open('result', 'w')"
+    return Run(sys.executable, "-c", PRELUDE + code.replace("NUMBER", str(int(number))), mode=mode)
+
+
+async def assert_it_counts_as_a_kill(run, number):
+    os.kill(run.rank.pid, number)
+    assert (await run.rank.ended).status == -signal.SIGKILL
+    assert run.rank.outside_kill == -number and not run.rank.has_killed_itself
+    assert not os.listdir(run.setup.job_folder)
+
+
+@pytest.mark.parametrize("moves", [0, 1])
+@pytest.mark.parametrize("way", WAYS_TO_CATCH)
+async def test_a_signal_from_outside_is_a_kill_however_the_rank_learns_of_it(way, moves, mode):
+    async with catcher(way, signal.SIGTERM, mode) as run:
+        await run.until_printed()
+        for _ in range(moves):
+            await run.move()
+        await assert_it_counts_as_a_kill(run, signal.SIGTERM)
+
+
+@pytest.mark.parametrize("name", ["INT", "HUP", "QUIT", "USR1", "USR2", "XCPU", "ALRM", "RTMIN"])
+async def test_each_signal_that_could_end_a_process_is_a_kill_if_it_comes_from_outside(name, mode):
+    async with catcher("a handler", number := signal.Signals[f"SIG{name}"], mode) as run:
+        await run.until_printed()
+        await assert_it_counts_as_a_kill(run, number)
+
+
+@pytest.mark.parametrize("trap", ["trap 'exit 0' USR2", ":"])
+async def test_sigusr2_from_outside_counts_as_a_kill_of_a_shell(trap, mode):
+    async with Run("/bin/sh", "-c", f"{trap}; echo ready; sleep 1000 & wait", mode=mode) as run:
+        await run.until_printed()
+        await assert_it_counts_as_a_kill(run, signal.SIGUSR2)
+
+
+async def test_a_rank_that_may_have_seen_a_strangers_signal_by_its_signalfd_is_not_saved(mode):
+    code = TAKERS + "libc.signalfd(-1, block(), 0); ready(); signal.pause()"
+    async with Run(sys.executable, "-c", PRELUDE + code.replace("NUMBER", "15"), mode=mode) as run:
+        await run.until_printed()
+        os.kill(run.rank.pid, signal.SIGTERM)
+        with pytest.raises(RankGone):
+            await run.save()
+        assert run.rank.outside_kill == -signal.SIGTERM
+
+
+@pytest.mark.parametrize("moves", [0, 1])
+@pytest.mark.parametrize("way", WAYS_TO_CATCH)
+@pytest.mark.parametrize("send", ["os.kill(os.getppid(), 10)", "libc.sigqueue(os.getppid(), 10, None)"])
+async def test_a_rank_may_catch_a_signal_from_a_helper_that_has_ended_since(send, way, moves, mode):
+    helper = f"\nif not os.fork(): until(lambda: os.path.exists(os.environ['GATE'])); {send}; os._exit(0)\n"
+    code = TAKERS + helper + WAYS_TO_CATCH[way]
+    async with Run(sys.executable, "-c", PRELUDE + code.replace("NUMBER", "10"), mode=mode) as run:
+        await run.until_printed()
+        for _ in range(moves):
+            await run.move()
+        await run.finish()
+        assert run.rank.outside_kill is None
+
+
+async def test_a_signal_from_outside_that_is_ignored_changes_nothing(mode):
+    async with Run("/bin/sh", "-c", 'trap "" HUP; echo ready; until [ -e "$GATE" ]; do :; done', mode=mode) as run:
+        await run.until_printed()
+        for number in signal.SIGHUP, signal.SIGWINCH:
+            os.kill(run.rank.pid, number)
+        await run.finish()
+        assert run.rank.outside_kill is None

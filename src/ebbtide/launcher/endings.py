@@ -15,13 +15,16 @@ from ebbtide.launcher.interface import Aborted, Crashed, Failed
 _MPI_LIBRARY = re.compile(rb"/libmpi(ch|_abi)?\.so")
 
 
-def killed(rank: int, status: int, memory_ran_out: bool) -> Crashed | None:
-    """A kill from outside is no fault of the job's, and costs a rollback. None for any other ending."""
+def is_a_kill(status: int) -> bool:
+    """Whether an end counts as a kill from outside if its signal's sender is unknown."""
+    return status < 0 and crashes.was_killed(-status)
+
+
+def killed(rank: int, status: int, memory_ran_out: bool) -> Crashed:
+    """A kill from outside is no fault of the job's, and costs a rollback."""
     if status == -signal.SIGKILL and memory_ran_out:
         return Crashed(f"rank {rank} was {_describe(status)}, out of memory", "job")
-    if status < 0 and crashes.was_killed(-status):
-        return Crashed(f"rank {rank} was {_describe(status)}", "kill")
-    return None
+    return Crashed(f"rank {rank} was {_describe(status)}", "kill")
 
 
 def cut_short(rank: int, status: int) -> Aborted:

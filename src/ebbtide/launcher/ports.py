@@ -7,7 +7,6 @@ import re
 import socket
 import sys
 from collections.abc import Callable
-from contextlib import suppress
 from functools import partial
 from itertools import count
 
@@ -17,7 +16,6 @@ from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.fabric import events
 from ebbtide.fabric.placement import Segment
 from ebbtide.fabric.port import Port
-from ebbtide.job.process.crashes import STACK
 from ebbtide.launcher.background import Background
 from ebbtide.launcher.hooks import HOOKS_FD, Hooks
 from ebbtide.launcher.interface import AwaitsInput, Printed
@@ -86,9 +84,7 @@ class Ports:
         """As Python's fault handler writes them, but with the job's files named from its own folder."""
         return re.sub(rb'"[^"]*/%s/' % bytes(SHIPPED_AT), b'"', self._stacks)
 
-    async def ask_for_stacks(self, pid: int) -> bytes:
-        with suppress(ProcessLookupError):
-            os.kill(pid, STACK)
+    async def await_stacks(self) -> bytes:
         written = 0
         while not written or written < len(self._stacks):
             written = len(self._stacks)

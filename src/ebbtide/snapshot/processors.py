@@ -67,6 +67,7 @@ def enforce_limits(tree: Tree) -> None:
                 os.kill(pid, signal.SIGKILL)
             elif soft < used_s:
                 resource.prlimit(pid, resource.RLIMIT_CPU, (soft + 1, hard))
+                tree.own_kills.expect_from_worker(signal.SIGXCPU)
                 os.kill(pid, signal.SIGXCPU)
     if tree.limit_watch:
         tree.limit_watch.cancel()

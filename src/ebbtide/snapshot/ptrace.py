@@ -162,7 +162,6 @@ class ProcessNotes(Struct):
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
     kept_in_proc: set[tuple[int, str]] = set()  # descriptors for whose closing the last freeze waited in vain
     heeds_timeouts: bool = False  # see `interrupted`
-    has_unjudged_signal: bool = False  # from an older image, which does not say whose it is; so none is dropped
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
@@ -210,7 +209,7 @@ class Task:
         self.vforked = False  # its parent cannot stop until it has called exec
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
-        self.writes_to: procfs.Inode | None = None  # by the call at which it last stopped, which may still be under way
+        self.writes_to: procfs.Inode | None = None  # or seeks in, by its last stopped call, which may be under way
         self.check_write: Callable[[int], None] | None = None  # takes that call's result, if it has succeeded
         self.unfinished: Unfinished | None = None
         self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when

@@ -33,12 +33,16 @@ SPEC_ALLOW = 4  # without this flag, kernels before 5.16 slow every filtered pro
 
 
 class Test(Struct, frozen=True):
-    """Whether the low half of an argument, under a mask, is one of some values."""
+    """Whether one half of an argument, under a mask, is one of some values."""
 
     argument: int
     values: Sequence[int]
     mask: int = 0xFFFFFFFF
     negated: bool = False
+    half: int = 0  # the low one; 1 for the high one
+
+    def holds(self, arguments: Sequence[int]) -> bool:
+        return (arguments[self.argument] >> 32 * self.half & self.mask in self.values) != self.negated
 
 
 def has_any(argument: int, bits: int) -> Test:
@@ -69,9 +73,7 @@ def program(*stops: Mapping[str, When]) -> bytes:
 
 def holds(when: When, arguments: Sequence[int]) -> bool:
     """Whether this is a reason for which a call has stopped. It may have several."""
-    return any(
-        all((arguments[test.argument] & test.mask in test.values) != test.negated for test in tests) for tests in when
-    )
+    return any(all(test.holds(arguments) for test in tests) for tests in when)
 
 
 def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> bool:
@@ -140,5 +142,5 @@ def _if_all(tests: Sequence[Test], verdict: int) -> list[_Instruction]:
         if_found, if_not = (len(code), 0) if test.negated else (0, len(code))
         for later, value in enumerate(test.values):
             code.insert(0, (_IF_EQUAL, later + if_found, 0 if later else if_not, value))
-        code[:0] = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * test.argument), (_AND, 0, 0, test.mask)]
+        code[:0] = [(_LOAD, 0, 0, _ARGUMENTS_AT + 8 * test.argument + 4 * test.half), (_AND, 0, 0, test.mask)]
     return code

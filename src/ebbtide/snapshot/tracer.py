@@ -269,7 +269,7 @@ class Tracer:
                 return self._hold(task)
         else:
             interrupted.on_stop(task, tree.offsets, deliver := number)
-            tree.own_kills.on_signal(task, number, has_namespace=not tree.plain)
+            tree.own_kills.on_signal(task, number)
             if number == signal.SIGBUS:
                 self._on_bus_error(task)
             if tree.translates_ids:
