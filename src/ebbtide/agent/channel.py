@@ -39,6 +39,7 @@ class JobSettings(Struct, frozen=True):
     network: str  # as in the agent's settings
     lifeline: int = -1  # the inherited descriptor of `lifeline.create`
     store_file: str | None = None  # see `runtime.store_settings`
+    isolation_obstacle: str = ""  # as in the agent's settings
 
 
 class Announce(Struct, frozen=True, tag=True):

@@ -12,6 +12,7 @@ import pkgutil
 import signal
 import socket
 import sys
+import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
@@ -49,6 +50,8 @@ from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_calls import report_calls_to
 from ebbtide.runtime.store_io import store_probe
+from ebbtide.snapshot import wall
+from ebbtide.snapshot.host import this_host
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport import identity, sockets
@@ -83,6 +86,9 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
             os.environ[history.DIRECTORY_VARIABLE] = settings.history
         if settings.store_file:
             store_settings.follow(Path(settings.store_file))
+        if settings.launch.isolation and (why := settings.isolation_obstacle or _why_no_wall()):
+            tell(channel, Crashed(f"it takes only operators' jobs, since it cannot isolate a job: {why}"))
+            _exit(1)
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
@@ -166,6 +172,13 @@ def _run_task(
 
 def _store_called(trouble: str | None) -> StoreCalled:
     return StoreCalled(trouble and trouble[:_TROUBLE_CHARS])
+
+
+def _why_no_wall() -> str:
+    mode = this_host().mode
+    for tracer in set(threading.enumerate()) - {threading.current_thread()}:  # this process is yet to fork
+        tracer.join()
+    return wall.obstacle(mode)
 
 
 def _preload(settings: JobSettings) -> None:

@@ -16,6 +16,11 @@ def machine_around(path: Path) -> Path | None:
     return next((folder.parent for folder in path.parents if folder.match("machines/*/disk")), None)
 
 
+def site_around(disk: Path) -> Path:
+    """The folder that holds all of the host's machines, given the directory of one's agent."""
+    return disk.parents[2] if disk.match("machines/*/disk") else disk
+
+
 def temporary_folders(machine: Path) -> list[Path]:
     """Those that tasks' supervisors could not remove. `machine` is the directory of an agent that has ended."""
     folders = (Path(machine, link).resolve() for link in glob.glob(f"jobs/*/*{TEMPORARY_LINK}", root_dir=machine))

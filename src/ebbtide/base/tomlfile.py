@@ -69,7 +69,13 @@ def _resembling(key: str, table: dict[str, Any]) -> Iterator[str]:
 
 
 def absolute_folder(key: str, path: str, base: Path) -> str:
-    """The folder that setting `key` names, where a relative `path` starts from `base`."""
+    if os.path.exists(found := absolute_path(key, path, base)) and not os.path.isdir(found):
+        raise ConfigError(f"`{key}` is {found}, which is a file; name a folder")
+    return found
+
+
+def absolute_path(key: str, path: str, base: Path) -> str:
+    """What setting `key` names, where a relative `path` starts from `base`."""
     if re.search(r"[\x00-\x1f]", path):
         raise ConfigError(f"`{key}` is {path!r}, which holds a control character; write paths with / and not \\")
     try:
@@ -82,8 +88,6 @@ def absolute_folder(key: str, path: str, base: Path) -> str:
         ) from None
     except (RuntimeError, OSError) as error:  # an unknown ~user, a loop of links, or too long a name
         raise ConfigError(f"`{key}` is {path!r}: {error}") from None
-    if os.path.exists(found) and not os.path.isdir(found):
-        raise ConfigError(f"`{key}` is {found}, which is a file; name a folder")
     return found
 
 

@@ -123,7 +123,8 @@ def join(
         if check:
             sys.exit(bool(obstacle))
         with open_site(scratch, name) as site:
-            _run(_until_left(Host(invitation, Terms(name, address, dedicated, notice), traits, site)))
+            terms = Terms(name, address, dedicated, notice, str(file.resolve()))
+            _run(_until_left(Host(invitation, terms, traits, site)))
     except* ServiceError as errors:
         raise ClusterError(str(errors.exceptions[0])) from None
     logging.info("%s has left the cluster", name)

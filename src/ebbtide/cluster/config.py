@@ -9,7 +9,8 @@ from msgspec import Meta, Struct, structs
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
 from ebbtide.base.cluster_files import JOB_DIRECTORIES
-from ebbtide.base.tomlfile import ConfigError, absolute_folder, read_toml
+from ebbtide.base.isolation import Isolation
+from ebbtide.base.tomlfile import ConfigError, absolute_folder, absolute_path, read_toml
 from ebbtide.client.access import DEFAULT_DIRECTORY
 from ebbtide.cloud.registry import KINDS, RegisteredSpec
 from ebbtide.cloud.slurm.spec import SlurmSpec
@@ -112,6 +113,7 @@ class ClusterConfig(Struct, frozen=True):
     cloud: CloudConfig = CloudConfig()
     controllers: ControllersConfig = ControllersConfig()
     stores: StoresConfig = StoresConfig()
+    isolation: Isolation = Isolation()
     tuning: Tuning = Tuning()
 
     @property
@@ -150,7 +152,8 @@ def load_config(path: Path) -> ClusterConfig:
         check(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from None
-    return config
+    has_keys = any(table and table.secret_key for table in (config.stores.s3, config.cloud.ec2))
+    return structs.replace(config, isolation=config.isolation.hiding(path)) if has_keys else config
 
 
 def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
@@ -161,8 +164,12 @@ def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
     if etcd := config.stores.etcd:
         files = {key: str(base / Path(getattr(etcd, key)).expanduser()) for key in ("ca_file", "cert_file", "key_file")}
         etcd = structs.replace(etcd, **files)
+    lists = structs.asdict(config.isolation).items()
     return structs.replace(
         config,
+        isolation=Isolation(
+            **{key: [absolute_path(f"isolation.{key}", one, base) for one in paths] for key, paths in lists}
+        ),
         directory=absolute_folder("directory", config.directory, base),
         history=config.history and absolute_folder("history", config.history, base),
         stores=structs.replace(config.stores, checkpoints=checkpoints, shared=shared, etcd=etcd),

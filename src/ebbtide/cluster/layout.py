@@ -15,6 +15,7 @@ from ebbtide.base.cluster_files import (
     CA_FILE,
     CHECKPOINTS,
     JOIN_FILE,
+    OURS,
     RECORD,
     RECORDS,
     SERVICE_MANIFEST,
@@ -27,6 +28,7 @@ from ebbtide.cloud.hosts import roster
 from ebbtide.cloud.hosts.messages import Invitation
 from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.cloud.simulated import settings as simulated
+from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cloud.spec import HostsSpec, SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig
 from ebbtide.cluster.deployment import STORE_PORT_OFFSET, Deployment, first_port, read_deployment, records_prefix
@@ -265,6 +267,11 @@ class FolderWriter:
                 records=records,
                 blobs=blobs,
                 shared=self._shared,
+                isolation=config.isolation.hiding(
+                    *(self._root / name for name in OURS),
+                    config.stores.etcd.key_file if config.stores.etcd else None,
+                    provider.folder if isinstance(provider, SlurmSpec) else None,
+                ),
                 provider=provider,
                 pool=pool,
                 tuning=config.tuning,

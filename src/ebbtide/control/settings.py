@@ -4,10 +4,11 @@ from typing import Final, Literal
 
 from msgspec import Struct, structs
 
+from ebbtide.base.isolation import Isolation
 from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.model.lateness import SHORTEST_JUDGED_S
 from ebbtide.protocol.control import HEARTBEAT_S, SAVE_EVERY_S
-from ebbtide.store.blobs import BlobsSpec
+from ebbtide.store.blobs import BlobsSpec, DirectorySpec
 from ebbtide.store.records import RecordsSpec
 
 _OLD_DEFAULTS = {"retain_s": 7 * 86400.0, "max_ended_jobs": 10_000}
@@ -91,6 +92,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     records: RecordsSpec
     blobs: BlobsSpec
     shared: str | None = None  # the deployment's folder on a file system that all its machines see
+    isolation: Isolation = Isolation()
     provider: RegisteredSpec
     pool: PoolSettings = PoolSettings()
     tuning: Tuning = Tuning()
@@ -100,6 +102,12 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     store_members: dict[str, str] = {}  # the address of each one's launcher, which `records` has the certificate for
     has_reaper: bool = False
     format: Literal[1, 2, 3, 4] = FORMAT  # from 3 on, an SQLite store gets its first database when the cluster is made
+
+    @property
+    def whole_isolation(self) -> Isolation:
+        """Hides what these settings name, since those that an older release wrote have no `isolation`."""
+        store = self.blobs.path if isinstance(self.blobs, DirectorySpec) else None
+        return self.isolation.hiding(self.authority, store, self.shared, self.history)
 
 
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -54,6 +54,8 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     dedicated: bool = False  # nobody else works here, so ranks are weighed by their nice values, if that is allowed
     launched_at: float | None = None  # Unix time; by default, when the agent starts
     history: str | None = None  # by default, the folder that EBBTIDE_HISTORY names
+    hidden: list[str] = []  # the host's files with credentials of the cluster, beside `directory`
+    isolation_obstacle: str = ""  # if set, why the machine is to take only operators' jobs
     timeouts: Timeouts = Timeouts()
     task_entry: str = "ebbtide.runtime.main:run"  # called with a TaskContext in each forked process
     network: str = "ebbtide.transport.network:Network"  # the class through which the machine reaches others

@@ -46,6 +46,7 @@ class Terms:
     address: str | None = None  # on which its machines listen; by default, the one from which it reaches a roster
     dedicated: bool = False
     notice_s: float = USUAL_NOTICE_S  # from the request to leave until the host may be killed
+    join_file: str | None = None  # which ordinary users' jobs must not read
 
 
 @dataclass
@@ -186,6 +187,7 @@ class Host:
             cpus=survey.own_cpus(self._traits.slots, self._terms.dedicated),
             dedicated=self._terms.dedicated,
             history=self._invitation.history,
+            hidden=[self._terms.join_file] if self._terms.join_file else [],
         )
 
     async def _run_machine(self, held: _Held) -> None:

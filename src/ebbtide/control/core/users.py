@@ -42,6 +42,10 @@ class Users:
         record = self._records.get(name)
         return Caller(name, record.role) if record and record.serial == serial else None
 
+    def is_operator(self, name: str) -> bool:
+        record = self._records.get(name)
+        return name in ("", OPERATOR_NAME) or bool(record and record.serial and record.role == "operator")
+
     def quota(self, name: str) -> OwnerQuota | None:
         """A revoked user's quota still holds for the jobs that are left."""
         record = self._records.get(name)

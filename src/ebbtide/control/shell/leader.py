@@ -68,7 +68,13 @@ class LeaderTerm:
         self.now = self._clock.now
         shared = SharedFolder(settings.shared) if settings.shared else None
         setup = Setup(
-            resources.authority.issue, settings.blobs, settings.pool, settings.tuning, settings.speed, shared=shared
+            resources.authority.issue,
+            settings.blobs,
+            settings.pool,
+            settings.tuning,
+            settings.speed,
+            shared=shared,
+            isolation=settings.whole_isolation,
         )
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
         self.catalogue = Catalogue(resources.blobs)

@@ -1,0 +1,28 @@
+"""What a cluster says about the jobs of users who are not operators, and the account that those run as under root."""
+
+import os
+
+from msgspec import Struct, structs
+
+ACCOUNT = 65534  # `nobody`, which has this user and group id on every host
+
+
+class Isolation(Struct, frozen=True, forbid_unknown_fields=True):
+    """The `[isolation]` table. Its paths are absolute, and mean the same on every host."""
+
+    hidden: list[str] = []  # files and folders that no such job reaches. The cluster and each machine add their own
+    readable: list[str] = []  # private folders that such jobs may read, but for what is hidden or private in them
+    writable: list[str] = []  # the folders in which such jobs may have `--unsaved` paths
+
+    def hiding(self, *paths: str | os.PathLike[str] | None) -> "Isolation":
+        added = (os.path.abspath(path) for path in paths if path)
+        return structs.replace(self, hidden=sorted({*self.hidden, *added}))
+
+
+def give_to_account(top: str | os.PathLike[str]) -> None:
+    """Under root, makes a folder and all in it the account's. No rank may be running in it."""
+    if os.geteuid() == 0:
+        os.lchown(top, ACCOUNT, ACCOUNT)
+        for parent, folders, files in os.walk(top):
+            for name in folders + files:
+                os.lchown(os.path.join(parent, name), ACCOUNT, ACCOUNT)

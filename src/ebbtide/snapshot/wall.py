@@ -1,0 +1,136 @@
+"""What a rank may reach of its host, if its job is not an operator's. See docs/security.md.
+
+Such a rank reads what any user of the host may, and the Pythons that it needs. Landlock can only allow whole folders,
+and a mount brings a whole folder. So the wall walks down from / towards each place that must stay closed, and lists
+what lies beside the way. `fence.py` and `enclosure.py` hand that one list to the kernel.
+"""
+
+import glob
+import os
+import site
+import stat
+import sys
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from ebbtide.base.isolation import ACCOUNT, Isolation
+from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.setup import Mode, is_within
+
+# Through these a job could act as the cluster's user, by its keys, its terminals or the sockets of its services.
+_CLOSED = "~", "/run", "/dev/shm", "/dev/pts", "/dev/mqueue"
+_OF_THE_SYSTEM = "/run/systemd", "/run/udev", "/run/nscd", "/etc/resolv.conf"  # for names of users, hosts and devices
+_TEMPORARY = "/tmp", "/var/tmp"  # private folders keep appearing there, so these are never allowed whole
+_PACKAGE = str(Path(__file__).parents[1])
+_ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py"
+
+
+def landlock_version() -> int:
+    with suppress(OSError):
+        return syscall("landlock_create_ruleset", 0, 0, 1)
+    return 0
+
+
+def obstacle(mode: Mode) -> str:
+    """Why this host cannot build the wall round a rank of this mode. Empty if it can."""
+    if mode is Mode.UNTRACED:
+        return "it allows no tracing"
+    if landlock_version() < 2:  # the first version refuses every rename between folders
+        return "it lacks Landlock 2, which came with Linux 5.19"
+    if mode is Mode.PLAIN and os.geteuid() == 0:  # the account could not pass through root's folders to its own
+        return "Ebbtide runs as root there, and the ranks have no namespaces"
+    if mode is Mode.PLAIN and landlock_version() < 9:  # earlier versions leave the sockets of closed folders open
+        return "the ranks have no namespaces there, and it lacks Landlock 9"
+    ranges = [line.split() for line in Path("/proc/self/uid_map").read_text().splitlines()]
+    if os.geteuid() == 0 and not any(0 <= ACCOUNT - int(first) < int(count) for first, _, count in ranges):
+        return f"Ebbtide runs as root there, in a container that lacks the user {ACCOUNT}"
+    return ""
+
+
+class Wall:
+    """One rank's, as the host is when the rank starts or is restored there. All paths are real ones."""
+
+    def __init__(self, isolation: Isolation, programs: Iterable[str] = (), unsaved: Iterable[str] = ()) -> None:
+        """The job chooses the `programs`, so they open only the Python or conda environments that they lie in."""
+        self.places: dict[str, bool] = {}  # the rank may read each, and all below it. True for a folder
+        self.passages: dict[str, bool] = {}  # the folders above those, parents first. True if the rank may list it
+        self.links: dict[str, str] = {}  # the text of each symbolic link in a passage that the rank may follow
+        self._hidden = _real(isolation.hidden)
+        self._closed = self._hidden | _real(_CLOSED) - {"/"}
+        programs = list(filter(os.path.isabs, programs))
+        environments = [folder for program in programs for folder in _environments(program)]
+        named = [*_OF_THE_SYSTEM, *_own_install(), *isolation.readable, *isolation.writable, *environments]
+        self._opened = {path for path in _real(named) - self._closed if not self.hides(path)}
+        self._closed |= {str(up) for path in self._opened for up in Path(path).parents if _is_private(str(up))}
+        self._closed -= self._opened
+        self._walk("/", is_open=True)
+        for name in (str(step) for path in (*named, *programs) for step in (Path(path), *Path(path).parents)):
+            if os.path.islink(name):
+                self._add_link(os.path.join(os.path.realpath(os.path.dirname(name)), os.path.basename(name)))
+        offered = _real(isolation.writable)
+        offered = {*filter(self.place_of, offered), *(one for one in self.places if _is_in_any(one, offered))}
+        self.writable = sorted(one for one in offered if any(is_within(path, one) for path in unsaved))
+
+    def hides(self, path: str) -> bool:
+        """Whether the path is the cluster's own, or another job's."""
+        return _is_in_any(path, self._hidden)
+
+    def place_of(self, path: str) -> str | None:
+        while path and path not in self.places:
+            path = path.rpartition("/")[0]
+        return path or None
+
+    def _walk(self, path: str, is_open: bool) -> None:
+        is_open = path in self._opened or (is_open and path not in self._closed and not _is_private(path))
+        kind, prefix = stat.S_IFMT(os.lstat(path).st_mode), path.rstrip("/") + "/"
+        ahead = [*self._closed, "/proc", *(f"{one}/" for one in _TEMPORARY)] if is_open else self._opened
+        steps = {one[len(prefix) :].partition("/")[0] for one in ahead if one.startswith(prefix)}
+        if kind == stat.S_IFDIR and steps:
+            self.passages[path] = is_open
+            with suppress(PermissionError):  # the way to an opened folder is known without a listing
+                steps |= set(os.listdir(path)) if is_open else set()
+            steps |= {one[len(prefix) :].partition("/")[0] for one in self._opened if one.startswith(prefix)}
+            for name in sorted(steps - {""}):
+                with suppress(OSError):  # it has gone, or this user cannot reach it either
+                    self._walk(prefix + name, is_open)
+        elif is_open and kind == stat.S_IFLNK:
+            self.links[path] = os.readlink(path)
+        elif is_open and kind not in (stat.S_IFSOCK, stat.S_IFIFO) and path != "/proc":
+            self.places[path] = kind == stat.S_IFDIR
+
+    def _add_link(self, path: str) -> None:
+        """A link on the way to something that is opened may itself lie in a closed folder."""
+        if not (self.place_of(path) or self.hides(path)):
+            self.links[path] = os.readlink(path)
+            for folder in reversed(Path(path).parents):
+                self.passages.setdefault(str(folder), False)
+
+
+def _own_install() -> list[str]:
+    """`python -m` has put the folder that it was started in on the import path, and that may be the cluster's."""
+    imported = [folder for folder in sys.path[not sys.flags.safe_path :] if os.path.isabs(folder)]
+    return [sys.prefix, sys.base_prefix, sys.executable, site.getusersitepackages(), *imported, _PACKAGE]
+
+
+def _environments(program: str) -> list[str]:
+    """The folder above the program's own, if it is one. A virtual environment's Python is a link into another."""
+    above = [Path(program).parent.resolve().parent, Path(program).resolve().parent.parent]
+    return [str(folder) for folder in above if any(glob.glob(mark, root_dir=folder) for mark in _ENVIRONMENT_MARKS)]
+
+
+def _is_private(path: str) -> bool:
+    """Whether the worker may use it only as root or as its owner. The kernel would not tell the rank from the owner."""
+    with suppress(OSError):
+        status = os.lstat(path)
+        needed = stat.S_IXOTH if stat.S_ISDIR(status.st_mode) else stat.S_IROTH
+        return not status.st_mode & needed and os.geteuid() in (0, status.st_uid)
+    return False
+
+
+def _is_in_any(path: str, folders: Iterable[str]) -> bool:
+    return any(is_within(path, folder) for folder in folders)
+
+
+def _real(paths: Iterable[str]) -> set[str]:
+    return {os.path.realpath(os.path.expanduser(path)) for path in paths}
