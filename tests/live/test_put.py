@@ -92,7 +92,7 @@ def test_a_program_is_steered_through_a_rollback_and_a_suspension(shared_cluster
 
 def test_a_python_job_takes_an_edit_at_the_same_iteration_after_a_rollback(start_cluster, tmp_path):
     write(tmp_path, {"job.py": STEERED, "word": "first"})
-    with start_cluster(controller={"save_every_s": 3600}).client() as client:
+    with start_cluster(tuning={"save_every_s": 3600}).client() as client:
         job = client.submit(f"{tmp_path}/job.py:Steered", workers=2, include=[str(tmp_path / "word")]).id
         eventually(lambda: client.job(job).iteration > 10)
         write(tmp_path, {"word": "second"})

@@ -17,7 +17,7 @@ from ebbtide.store.chunks import Span, put_chunked
 from ebbtide.store.redundancy import read_document, write_document
 
 
-class EditedFile(Struct, frozen=True, omit_defaults=True):
+class EditedFile(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """One file of an edit. A request gives either `data` or `stored`, and the store has only `stored`."""
 
     name: str  # relative to the job's directory, or else the user's absolute path

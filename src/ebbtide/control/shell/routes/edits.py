@@ -1,12 +1,14 @@
 """Routes that put files into a job. An edit is stored first, and counts once the job's record lists it."""
 
 import re
+from functools import partial
 
 import msgspec
 from msgspec import structs
 
+from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import edits
-from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.requests.refusals import ConflictError, DeletedError, InvalidError, UnknownError
 from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.jobs import apply_to_job
 from ebbtide.control.shell.routes.submission import check_room, store_chunk
@@ -29,11 +31,17 @@ async def put(call: Call) -> EditStatus:
     alike = [structs.replace(file, stored=file.stored and structs.replace(file.stored, key="")) for file in files]
     name = values.checksum([msgspec.msgpack.encode((key, alike))])
     described = files[0].name + (f" and {len(files) - 1} more" if files[1:] else "")
-    job = await apply_to_job(call, lambda now: call.commands.put(now, key, call.name, name, described, None))
+
+    async def ask(stored_for: str | None) -> Job:
+        try:
+            return await apply_to_job(call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for))
+        except DeletedError:
+            raise UnknownError("the edit was made, and its job has been deleted since") from None
+
+    job = await ask(None)
     if edits.number_of(job, name) is None:
-        await call.stored(lambda: store_edit(call.leader.resources.blobs, job.full_id, name, files))
-        stored_for = job.full_id
-        job = await apply_to_job(call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for))
+        await call.stored(partial(store_edit, call.leader.resources.blobs, job.full_id, name, files))
+        job = await ask(job.full_id)
     number = edits.number_of(job, name)
     assert number
     return edits.status(job, number)
