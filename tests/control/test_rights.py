@@ -230,7 +230,9 @@ async def test_a_request_that_lacked_a_share_stays_refused_once_the_job_is_share
     alice, bob = await add(rig, "alice"), await add(rig, "bob")
     await rig.ok("POST", "/v1/pool", {"max_machines": 0})
     job, _ = await submit(rig, alice)
-    verbs = [route.path.rpartition("/")[2] for route in ROUTES if route.right in ON_A_JOB[2:] and route.method == "POST"]
+    verbs = [
+        route.path.rpartition("/")[2] for route in ROUTES if route.right in ON_A_JOB[2:] and route.method == "POST"
+    ]
 
     async def answers_with(allow: str | None) -> list[tuple[int, Any]]:
         await rig.ok("POST", f"/v1/jobs/{job}/share", {"user": "bob", "allow": allow}, token=alice)

@@ -35,15 +35,15 @@ class Steered(ebbtide.Job):
     blocks = 3
 
     def setup(self, block):
-        block.state = {}
+        return {}
 
-    def step(self, block):
+    def step(self, block, state):
         time.sleep(0.05)
-        block.state.setdefault(word := Path("word").read_text(), block.iteration)
+        state.setdefault(word := Path("word").read_text(), block.iteration)
         return word == "stop"
 
-    def result(self, block):
-        return block.allgather(block.state)
+    def result(self, block, state):
+        return block.allgather(state)
 """
 
 

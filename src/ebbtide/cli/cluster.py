@@ -84,6 +84,7 @@ def _note_warnings(warnings: dict[str, str | None]) -> None:
 @cluster_option
 def up(file: Path | None, replicated: bool, speed: float | None, place: Path | None) -> None:
     """Start a cluster on this host, or whatever part of it has stopped."""
+    from ebbtide.cli import shared_folder
     from ebbtide.cluster.cluster import up as start
 
     config = _config(file, place)
@@ -125,6 +126,7 @@ def up(file: Path | None, replicated: bool, speed: float | None, place: Path | N
             f"The roster's address has changed to {', '.join(now)}, so no host that has joined can reach it. "
             f"On each, run `ebbtide join` again with the new {cluster.directory / JOIN_FILE}."
         )
+    shared_folder.note_if_unsaid(config)
     _note_outdated(cluster)
     _note_warnings({service.name: cluster.warning(service) for service in cluster.services()})
 
@@ -273,10 +275,15 @@ def configure(file: Path, place: Path | None, as_json: bool) -> None:
     """Write each service's settings, credentials and systemd unit.
 
     It starts nothing. Copy each service's folder to the same path on its host, and run `ebbtide serve NAME` there.
+    If the file names no shared folder for several hosts, it asks for one, and writes your answer into the file.
     """
+    from ebbtide.cli import shared_folder
     from ebbtide.cluster.cluster import configure as write
 
+    if shared_folder.is_unsaid(_config(file, place)):
+        shared_folder.ask(file)
     cluster = write(_config(file, place))
+    shared_folder.note_if_unsaid(cluster.config)
     rows = [{"name": each.name, "host": each.manifest.host, "folder": str(each.folder)} for each in cluster.services()]
     if as_json:
         return output.print_json(rows)

@@ -365,6 +365,7 @@ class Sample(Struct, frozen=True):
     saved: int | None
     rollbacks: int  # so far
     claim: float | None = None  # as in `JobSummary`
+    state_bytes: int = 0  # of all its ranks' memory, without what each had before its work began
 
 
 class Series(Struct, frozen=True):

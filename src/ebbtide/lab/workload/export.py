@@ -9,6 +9,7 @@ from ebbtide.client.errors import ClientError
 from ebbtide.job import values
 from ebbtide.lab.workload import format as workloads
 from ebbtide.protocol import api
+from ebbtide.runtime.coordinator.meter import UNIT_S
 
 
 def export(client: Client, jobs: Sequence[str], cloud: workloads.Cloud, kind: workloads.Kind) -> workloads.Workload:
@@ -21,6 +22,12 @@ def export(client: Client, jobs: Sequence[str], cloud: workloads.Cloud, kind: wo
         if status.state != "completed":
             raise ClientError(f"{status.id} is {status.state}; only a completed job can be exported")
         series = client.series(status.id)
+        if status.spec.program:
+            # The model measures a program's work in units of its fixed-size time, however many rounds those have taken.
+            iterations = max(round(status.shadow_s / (UNIT_S * series.speed)), 1)
+            block_bytes = max((sample.state_bytes for sample in series.samples), default=0) // status.spec.blocks
+        else:
+            iterations, block_bytes = status.iteration, len(values.dumps(client.state(status.id, 0)))
         job = workloads.Job(
             name=status.name if names[status.name] == 1 else f"{status.name}-{status.id}",
             kind=kind,
@@ -28,10 +35,10 @@ def export(client: Client, jobs: Sequence[str], cloud: workloads.Cloud, kind: wo
             workers=status.limits.workers,
             min_workers=min(status.limits.min_workers, status.limits.workers),
             max_workers=max(status.limits.max_workers, status.limits.workers),
-            iterations=status.iteration,
+            iterations=iterations,
             blocks=status.spec.blocks,
-            block_bytes=len(values.dumps(client.state(status.id, 0))),
-            work_s=work_points(series),
+            block_bytes=block_bytes,
+            work_s=[(at * iterations / status.iteration, work_s) for at, work_s in work_points(series)],
             serial_s=round(statistics.median([s.serial_s or 0.0 for s in series.samples if s.workers] or [0.0]), 6),
         )
         if not job.work_s:

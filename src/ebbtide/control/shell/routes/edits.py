@@ -34,7 +34,9 @@ async def put(call: Call) -> EditStatus:
 
     async def ask(stored_for: str | None) -> Job:
         try:
-            return await apply_to_job(call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for))
+            return await apply_to_job(
+                call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for)
+            )
         except DeletedError:
             raise UnknownError("the edit was made, and its job has been deleted since") from None
 
