@@ -74,7 +74,7 @@ def test_a_program_is_steered_through_a_rollback_and_a_suspension(shared_cluster
     assert client.wait_edited(job, 1).state == "taken"
 
     write(tmp_path, {"system/controls": "second"})
-    words = "-C", shared_cluster.directory, "put", job, "controls", "--request-id", f"once-{folders}", "--wait"
+    words = "put", "-C", shared_cluster.directory, job, "controls", "--request-id", f"once-{folders}", "--wait"
     for _ in range(2):
         assert "edit 2 (system/controls) was taken" in run_command(*words, cwd=tmp_path / "system").stdout
     eventually(lambda: "read second" in log_of(client, job))

@@ -17,7 +17,7 @@ while time.process_time() < 4:
 def test_the_workload_has_the_programs_fixed_size_time_and_memory(cluster, client, tmp_path):
     (tmp_path / "solver.py").write_text(PROGRAM)
     ended = client.wait(client.run(["python", "solver.py"], 2, directory=tmp_path).id, 200)
-    run_command("-C", cluster.directory, "export", ended.id, "--save", "workload.json", cwd=tmp_path)
+    run_command("export", "-C", cluster.directory, ended.id, "--save", "workload.json", cwd=tmp_path)
     (job,) = workloads.load(tmp_path / "workload.json").jobs
     assert job.iterations == pytest.approx(ended.shadow_s, abs=1) and job.blocks == 2
     assert job.work_s[-1][1] > 0 and job.block_bytes > 30 << 20

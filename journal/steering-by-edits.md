@@ -1,0 +1,53 @@
+# Steering a running job by edits
+
+## The problem
+
+A job runs in a copy of its directory. People steer solvers through files: OpenFOAM's `stopAt writeNow`, a LAMMPS halt file, a `STOP` file.
+With OpenFOAM 2412 on release b21e84fa, such an edit was silently ignored. Finding the hidden copy and editing it worked, until a rollback
+built a new tree without the edit. Placeholders for files that were not shipped need the same channel, for a job that has already failed.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Run in the user's own folder | A rollback must then tell the job's bytes from other people's, which is the guessing that was just deleted. |
+| Watch the folder from `run`, and send what changes | It sends half-saved files, and whatever a post-processor writes. A detached job has no watcher. |
+| Take edits at the next save | Tried first, since a save already stops every rank. With saves every 2 s an edit took 4 s. But saves are 10 s to minutes apart, and a job that cannot be saved would never get it. |
+| Let each worker replace the file when it hears of it | With `--folders each`, a rank could see the new file, tell another, and that one still see the old. The rename could also race with a rank's own call on the name. |
+| **A hold of its own** | Chosen. It is the stop that moves and saves use, without the capture. |
+
+## What is recorded, and why
+
+The edit is stored first, and the job's record then lists its name together with the request's key. The name is a hash of the key and the
+contents, so a repeat is recognised even after the key has been forgotten. The number is its place in that list.
+
+**The tree says which edits it has,** in links under `put/`. The first plan was a count in the manifest. But that must then be carried through
+fast copies, rescues, successions and `--from`, and can disagree with the files. A note in the tree is saved, moved and rolled back by the
+journal with the files that it describes. An attempt sends every edit that is due, and each tree skips those that it has.
+
+**Edits come before the capture,** between `Still` and `AllStill`. Putting them after a save's capture looked simpler. But a capture may be refused, and
+then the edit would slip. And giving edits a boundary to themselves would delay a suspension by a whole step. Now any hold takes the edits that are due.
+
+**A restored rank takes them after it has reopened its files.** Building the new tree with the edits in it would have been the least code.
+But an image has its open files by name, so the rank would read the new file from the old one's offset, silently. Only new processes get the edits first.
+
+**A Python job takes an edit again at the same iteration.** Otherwise an edit that was sent at iteration 100 would, after a rollback to 90, change
+iterations that had run before it existed, and a crash would change the answer. The controller records the boundary when the coordinator reports it. It also
+records the iteration at which the edit came, in case the crash is first. A program's rounds are wall time, so its recorded round means nothing in the next
+attempt. A faster repeat would read a placeholder before the round that supplies it, and fail for ever. So programs take all edits at the restore.
+
+## Replacing a file
+
+A rename, not a write in place. The file may be a script that `sh` is reading, a mapped library, a hard link that ranks have borrowed, or a placeholder.
+
+OpenFOAM's `fileMonitor` counts a file as modified only if its time has risen by over `fileModificationSkew`, which is 5 or 10 s by default. So the user's own
+time, or even the present time, can be ignored: by a second edit soon after the first, or on a host whose clock is behind. The new time is at least 11 s
+after the old one. The price is a time that may lie some seconds ahead.
+
+The worker follows links itself, and never out of the tree, since the job has made them and the worker may have more rights than the job.
+
+## An edit that cannot be taken
+
+The controller cannot know that a name is a folder in the job's tree. Skipping such an edit with a line in the log would let the job compute
+without it, and under `--folders each` some trees might have half of it. Failing at each try would strand the job. So the job fails once, by name, and the
+record marks the edit as dropped. The failure also undoes the part that was applied, so there is no code for all-or-nothing.
