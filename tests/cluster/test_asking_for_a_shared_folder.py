@@ -11,7 +11,8 @@ from ebbtide.cluster.config import load_config
 from ebbtide.cluster.deployment import read_deployment
 from tests.conftest import run_command
 
-CLOUD = 'directory = "cluster"\nfirst_port = 21000\n[controllers]\nhosts = ["ops-a"]\n[cloud]\nkind = "hosts"\nhost = "ops-a"\n'
+CLOUD = 'directory = "cluster"\nfirst_port = 21000\n[controllers]\nhosts = ["ops-a"]\n'
+CLOUD += '[cloud]\nkind = "hosts"\nhost = "ops-a"\n'
 
 
 def configure_on_a_terminal(folder, typed):
