@@ -13,7 +13,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
 from ebbtide.cloud.ec2 import provider as ec2_provider
-from ebbtide.cloud.ec2.launch import AFTER_REBOOT, GuestSettings, user_data
+from ebbtide.cloud.ec2.launch import AFTER_REBOOT, METADATA_CLOSED, GuestSettings, user_data
 from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
 from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.spec import Ec2Spec
@@ -96,12 +96,12 @@ async def test_listing_and_ending_go_by_pages_and_one_protected_machine_shields_
         assert [instance.id for instance in await provider.instances()] == ids[:1]
 
 
-@pytest.mark.parametrize("starts", [True, False])
-def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
+@pytest.mark.parametrize(("starts", "has_firewall"), [(True, True), (True, False), (False, True)])
+def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts, has_firewall):
     tools, home = tmp_path / "bin", tmp_path / "it's $HOME"
     tools.mkdir()
     (tools / "mkdir").symlink_to(shutil.which("mkdir"))
-    for name, status in [("systemd-run", int(not starts)), ("poweroff", 0)]:
+    for name, status in [("systemd-run", int(not starts)), ("poweroff", 0), ("nft", int(not has_firewall))]:
         (tools / name).write_text(f'#!/bin/sh\nprintf "%s\\n" {name} "$@"\nexit {status}\n')
         (tools / name).chmod(0o755)
     spec = Ec2Spec(
@@ -112,13 +112,17 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts):
     )
     (tools / "install").write_text(f'#!/bin/sh\nprintf "%s\\n" "$@"\n{shutil.which("cat")} > {tmp_path}/installed\n')
     (tools / "install").chmod(0o755)
-    # The script can find no program but those four.
+    # The script can find no program but those five.
     run = subprocess.run(["/bin/sh", "-c", user_data(spec, BOOTSTRAP)], env={"PATH": str(tools)}, capture_output=True)
     words = run.stdout.decode().splitlines()
     assert words[words.index("ebbtide.cloud.ec2.guest") + 1] == str(home / "guest.json")
     assert ("poweroff" in words) != starts
     assert "--property=User=root" in words[: words.index(spec.python)]
     assert AFTER_REBOOT in words
+    rules = words[: words.index("systemd-run")][words.index("nft") + 1]
+    for address in "ip daddr 127.0.0.1", "ip daddr 169.254.169.254", "ip6 daddr fd00:ec2::254":
+        assert f"meta skuid 65534 {address} reject" in rules
+    assert (home / METADATA_CLOSED).exists() == has_firewall
     after_reboot = subprocess.run(["/bin/sh", tmp_path / "installed"], env={"PATH": str(tools)}, capture_output=True)
     assert after_reboot.stdout.split() == [b"poweroff", b"-f"]
     assert (home / "guest.json").stat().st_mode & 0o077 == 0
@@ -174,6 +178,7 @@ async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_sp
         await until(lambda: reports, timeout_s=45)
         assert [listed.enlisted for listed in await provider.instances()] == [True]
         assert (reports[-1].machine, reports[-1].slots, reports[-1].preempted) == (instance.id, 3, False)
+        assert "nft" in msgspec.json.decode((tmp_path / "agent.json").read_bytes())["isolation_obstacle"]
         notice.set()
         await until(lambda: reports[-1].preempted)
 

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from itertools import chain
 from pathlib import Path
+from typing import IO
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.trouble import Trouble
@@ -16,7 +17,8 @@ from ebbtide.job.api import JobError
 from ebbtide.job.loading import shipping
 from ebbtide.protocol.control import LaunchSpec
 from ebbtide.runtime.store_io import RetryingStore
-from ebbtide.store.bundle import beside, read_bundle_index
+from ebbtide.snapshot.stand_in import ABOVE_MEMBER
+from ebbtide.store.bundle import INDEX_MEMBER, beside, read_bundle_index
 from ebbtide.store.chunks import CHUNK_BYTES, SpanFile
 from ebbtide.store.redundancy import DamagedError, get_checked
 from ebbtide.transport.network import Network
@@ -46,10 +48,12 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
     store, staging = RetryingStore(launch.blobs, network, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
     code = _download(store, launch, on_trouble)
     try:
-        shipping.unpack(code, staging)
+        _unpack(code, staging, launch)
         if files := read_bundle_index(staging).files:
+            if any(path.is_symlink() for path in staging.rglob("*")):  # the next files would be written through it
+                raise JobError("the job's files cannot be unpacked: a link comes before its large files")
             archive = SpanFile(store.chunk_reader(), beside(launch.code_key, files))
-            shipping.unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging)
+            _unpack(io.BufferedReader(archive, READ_AHEAD_BYTES), staging, launch)
     except DamagedError as error:
         raise DamagedError(f"the job's files are damaged: {error}", error.is_missing) from None
     except OSError as error:
@@ -58,6 +62,14 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
             raise JobError(f"the job's files cannot be unpacked: {str(error).replace(f'{staging}/', '')}") from None
         raise
     os.rename(staging, folder)
+
+
+def _unpack(archive: IO[bytes] | memoryview, folder: Path, launch: LaunchSpec) -> None:
+    shipping.unpack(archive, folder)
+    stdin = launch.spec.program.stdin if launch.spec.program else None
+    for name in filter(None, (INDEX_MEMBER, ABOVE_MEMBER, stdin)):  # workers read these, with their own rights
+        if (folder / name).resolve() != folder.resolve() / name:
+            raise JobError(f"the job's files cannot be unpacked: {name} leads to another file")
 
 
 def _download(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[Trouble], None]) -> memoryview:

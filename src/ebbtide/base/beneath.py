@@ -6,24 +6,32 @@ looked, so the worker holds what it has found open, and uses it by its name in /
 
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from ebbtide.base import linux
 
 
-@contextmanager
-def pinned(path: str) -> Iterator[str]:
-    """A name for this very file or folder, for calls that follow links. Raises `OSError` if the path has one."""
-    descriptor = linux.open_without_links(path)
-    try:
-        yield f"/proc/self/fd/{descriptor}"
-    finally:
-        os.close(descriptor)
+def pinned(path: str) -> AbstractContextManager[str]:
+    """A name that leads to this very file, folder or link, and no further. Raises `OSError` for a link on the way."""
+    return _named(linux.open_without_links(path))
+
+
+def held(link: str) -> AbstractContextManager[str]:
+    """The same for a rank's descriptor in /proc, which another of its threads may give to another file."""
+    return _named(os.open(link, os.O_PATH))
 
 
 @contextmanager
 def in_pinned_folder(path: str) -> Iterator[str]:
-    """The same for a name that may be new or a link, and so only for calls that follow no link at their path's end."""
+    """For making, removing or renaming a name. The call must follow no link at its path's end."""
     folder, name = os.path.split(path)
     with pinned(folder) as handle:
         yield f"{handle}/{name}"
+
+
+@contextmanager
+def _named(descriptor: int) -> Iterator[str]:
+    try:
+        yield f"/proc/self/fd/{descriptor}"
+    finally:
+        os.close(descriptor)

@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
 
+from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_calls import at_home
 from ebbtide.snapshot.file_events import Create, Open, Read, Remove, Rename, SetAttributes
@@ -31,7 +32,7 @@ def rename(tree: Tree, old: str, new: str) -> int:
         try:
             for path in _walk(old):
                 _copy(tree, path, draft + path[len(old) :])
-            tree.act(Rename(draft, new), partial(os.rename, draft, new))
+            tree.act(Rename(draft, new), os.rename)
             _remove(tree, old)
         finally:
             if os.path.lexists(draft):
@@ -79,15 +80,25 @@ def _can_be_copied(tree: Tree, top: str) -> bool:
 
 
 def _copy(tree: Tree, old: str, new: str) -> None:
-    if stat.S_ISDIR(os.lstat(old).st_mode):
-        tree.act(Create(new, folder=True), partial(os.mkdir, new))
-        tree.act(SetAttributes(new), partial(shutil.copymode, old, new))
-    else:
+    with pinned(old) as source, in_pinned_folder(old) as name:
+        if stat.S_ISDIR((status := os.stat(source)).st_mode):
+            tree.act(Create(new, folder=True), os.mkdir)
+            tree.act(SetAttributes(new), partial(shutil.copymode, source))
+            return
         tree.act(Read(old, opened=True))
         tree.act(Open(new, os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
-        tree.act(Create(new), partial(shutil.copy2, old, new, follow_symlinks=False))
+        if stat.S_ISLNK(status.st_mode):
+            tree.act(Create(new), partial(os.symlink, os.readlink(name)))
+            tree.act(SetAttributes(new), partial(os.utime, ns=(status.st_atime_ns, status.st_mtime_ns)))
+        else:
+            tree.act(Create(new), partial(_copy_file, source))
+
+
+def _copy_file(source: str, name: str) -> None:
+    with open(name, "xb") as new:
+        shutil.copy2(source, f"/proc/self/fd/{new.fileno()}")
 
 
 def _remove(tree: Tree, top: str) -> None:
     for path in reversed(list(_walk(top))):
-        tree.act(Remove(path), partial(os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink, path))
+        tree.act(Remove(path), os.rmdir if stat.S_ISDIR(os.lstat(path).st_mode) else os.unlink)

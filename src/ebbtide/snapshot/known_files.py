@@ -14,6 +14,7 @@ from contextlib import suppress
 
 import xxhash
 
+from ebbtide.base.beneath import pinned
 from ebbtide.snapshot.head import FileVersion, KnownFile
 from ebbtide.snapshot.image import MappedFile
 
@@ -91,8 +92,8 @@ def _digest(file: io.BufferedReader, found: FileVersion) -> bytes:
 def keep(path: str, expected: FileVersion) -> MappedFile:
     """Keeps the file open, so that it can still be stored if it is replaced a moment later."""
     if expected not in _kept_open:
-        with _keeping:
-            _kept_open[expected] = _kept_open.get(expected) or _open(path, expected)
+        with _keeping, pinned(path) as file:
+            _kept_open[expected] = _kept_open.get(expected) or _open(file, expected)
     return MappedFile(f"/proc/{os.getpid()}/fd/{_kept_open[expected]}", sha256(path, expected), expected.size)
 
 

@@ -3,6 +3,7 @@
 The kernel's link can then lead only to a namesake, so the tracer keeps the program, and has a copy of it executed.
 """
 
+import os
 import re
 import secrets
 import shutil
@@ -29,7 +30,9 @@ def before_exec(tree: Tree, task: Task, path: NamedPath) -> None:
     owner = tree.tasks.get(tree.host_id(int(link[1]))) if link[1] else task
     if owner and (kept := owner.process.lost_program) is not None:
         copy = task.process.program_copy = Path(tree.view.home, secrets.token_hex(8))
-        shutil.copyfile(f"/proc/self/fd/{kept}", copy)
-        copy.chmod(0o700)
+        with open(copy, "xb") as file:
+            shutil.copyfile(f"/proc/self/fd/{kept}", f"/proc/self/fd/{file.fileno()}")
+            os.fchmod(file.fileno(), 0o700)
+            tree.give(file.fileno())
         path.host, path.needs_namespaces, path.is_redirected = str(copy), True, True
         task.at_return.append(lambda _: copy.unlink())

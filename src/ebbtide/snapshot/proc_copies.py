@@ -13,6 +13,7 @@ from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 
+from ebbtide.base.beneath import held
 from ebbtide.snapshot import plain_ids, procfs, seccomp, start_times
 from ebbtide.snapshot.head import Head, Nameless, RegularFile
 from ebbtide.snapshot.path_calls import NamedPath
@@ -27,7 +28,7 @@ USES: dict[str, When] = {
     **dict.fromkeys([*_READS, "dup", "dup2", "dup3"], ALWAYS),
     "fcntl": [[Test(1, [fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC])]],
 }
-_NAME = re.compile(r".*/(:proc:[:\w]+)\.\w+ \(deleted\)")
+_NAME = re.compile(r".*/(:proc:\d+(?::task:\d+)?:\w+)\.\w+ \(deleted\)")
 # A filter stays for good. So a copy gets one of these descriptors, which the process's later files are unlikely to get.
 _HIGH = range(768, 1024)
 _MOST_DESCRIPTORS = 16  # that get a filter each, since the kernel limits the length of a process's filters
@@ -53,6 +54,7 @@ def to_open(tree: Tree, task: Task, host: str) -> str | None:
         return None
     with tempfile.NamedTemporaryFile(prefix=path.replace("/", ":") + ".", dir=tree.view.home, delete=False) as copy:
         copy.write(text)
+        tree.give(copy.fileno())
     task.at_return.append(partial(_renumber, task))
     task.at_return.append(lambda _: os.unlink(copy.name))
     return copy.name
@@ -74,8 +76,10 @@ def on_use(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     if (text := _text(tree, task, path)) is None:
         registers.number, registers.result = -1, -errno.ESRCH
         return task.set_registers(registers)
-    with open(f"/proc/{task.tid}/fd/{as_int(descriptor)}", "r+b") as copy:  # emptying it first would make ext4 flush it
-        copy.truncate(copy.write(text))
+    with held(f"/proc/{task.tid}/fd/{as_int(descriptor)}") as file:
+        if label(os.readlink(file)):
+            with open(file, "r+b") as copy:  # emptying it first would make ext4 flush it
+                copy.truncate(copy.write(text))
 
 
 def stops(descriptors: Collection[int]) -> dict[str, When]:

@@ -14,6 +14,7 @@ from pathlib import Path
 
 from msgspec import structs
 
+from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import Create, Rename, SetAttributes
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
@@ -45,15 +46,10 @@ def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path:
     shown = Path(tree.view.home, _LIKENESSES + tree.view.inside(link))
     if opens and (flags or 0) & os.O_TRUNC:
         _replace(tree, link, partial(os.mknod, mode=stat.S_IFREG | 0o600))
-        tree.act(SetAttributes(link), partial(os.chmod, link, secret.mode))
+        tree.act(SetAttributes(link), partial(os.chmod, mode=secret.mode))
         shown = Path(link)
     elif path.text:
-        shown.parent.mkdir(parents=True, exist_ok=True)
-        shown.touch()
-        shown.chmod(0o600)
-        os.truncate(shown, secret.size)
-        shown.chmod(secret.mode)
-        os.utime(shown, ns=(changed_ns := os.lstat(link).st_mtime_ns, changed_ns))
+        _make_likeness(tree, shown, secret, os.lstat(link).st_mtime_ns)
     if path.text:
         path.host, path.needs_namespaces, path.is_redirected = str(shown), True, True
     if name.startswith(_SET_ATTRIBUTES):
@@ -69,6 +65,18 @@ def on_descriptor(tree: Tree, task: Task, name: str, path: str) -> None:
             raise CannotGoOn(secret.on_need())
 
 
+def _make_likeness(tree: Tree, shown: Path, secret: Withheld, changed_ns: int) -> None:
+    for step in (step for step in (*reversed(shown.parents), shown) if not os.path.lexists(step)):
+        with in_pinned_folder(str(step)) as name:
+            os.mknod(name) if step == shown else os.mkdir(name)
+            tree.give(name, follow=False)
+    with pinned(str(shown)) as file:
+        os.chmod(file, 0o600)
+        os.truncate(file, secret.size)
+        os.chmod(file, secret.mode)
+        os.utime(file, ns=(changed_ns, changed_ns))
+
+
 def _link_of(tree: Tree, likeness: str) -> str:
     folder = f"{tree.view.home}/{_LIKENESSES}"
     return tree.view.outside(likeness.removeprefix(folder)) if is_within(likeness, folder) else ""
@@ -76,11 +84,11 @@ def _link_of(tree: Tree, likeness: str) -> str:
 
 def _replace(tree: Tree, link: str, make: Callable[[str], object]) -> None:
     """In one step, since other ranks may be looking at it."""
-    tree.act(Create(draft := f"{os.path.dirname(link)}/.{secrets.token_hex(8)}"), partial(make, draft))
-    tree.act(Rename(draft, link), partial(os.rename, draft, link))
+    tree.act(Create(draft := f"{os.path.dirname(link)}/.{secrets.token_hex(8)}"), make)
+    tree.act(Rename(draft, link), os.rename)
 
 
 def _take_attributes(tree: Tree, link: str, secret: Withheld, status: os.stat_result) -> None:
     if (mode := stat.S_IMODE(status.st_mode)) != secret.mode:
         _replace(tree, link, partial(os.symlink, structs.replace(secret, mode=mode).text))
-    tree.act(SetAttributes(link), partial(os.utime, link, ns=(status.st_mtime_ns,) * 2, follow_symlinks=False))
+    tree.act(SetAttributes(link), partial(os.utime, ns=(status.st_mtime_ns,) * 2))

@@ -25,7 +25,7 @@ from botocore.exceptions import BotoCoreError, ClientError
 from botocore.parsers import ResponseParserError
 
 from ebbtide.base.service import ServiceError, run_service
-from ebbtide.cloud.ec2.launch import ENLISTED, ENLISTED_TAG, GuestSettings
+from ebbtide.cloud.ec2.launch import ENLISTED, ENLISTED_TAG, METADATA_CLOSED, GuestSettings
 from ebbtide.cloud.watchdog import until_lease_expires
 from ebbtide.protocol.agent_settings import PREEMPTED_FILE, TROUBLE_FILE, Settings
 from ebbtide.store import disk
@@ -38,6 +38,7 @@ PATIENCE_S = 60.0  # for each step of the start
 RETRY_S = 2.0
 LAST_CALL_S = 2.0
 
+_METADATA_IS_OPEN = "`nft` could not close the metadata service to jobs; install nftables in the image"
 _TROUBLE = (aiohttp.ClientError, TimeoutError, BotoCoreError, ClientError, ResponseParserError)
 
 log = logging.getLogger(__name__)
@@ -65,6 +66,7 @@ async def serve(guest: GuestSettings) -> None:
             cpus=sorted(os.sched_getaffinity(0)),
             dedicated=True,
             launched_at=document.pending_time.timestamp(),
+            isolation_obstacle="" if (folder / METADATA_CLOSED).exists() else _METADATA_IS_OPEN,
         )
         path = folder / "agent.json"
         path.touch(0o600)

@@ -3,9 +3,11 @@
 import hashlib
 import shlex
 from typing import Any
+from urllib.parse import urlsplit
 
 import msgspec
 
+from ebbtide.base.isolation import ACCOUNT
 from ebbtide.cloud.provider import choice_of
 from ebbtide.cloud.spec import Ec2Spec, Offer
 from ebbtide.protocol.agent_settings import Bootstrap
@@ -16,6 +18,8 @@ ENLISTED_TAG = "ebbtide:enlisted"
 ENLISTED = "true"  # that tag's value, until the machine replaces it with when and why it powered off
 # cloud-init runs the scripts in this folder at every boot, before user data, which it runs only at the first.
 AFTER_REBOOT = "/var/lib/cloud/scripts/per-boot/ebbtide-power-off"
+METADATA_CLOSED = "metadata-closed"  # a file in the guest's directory, which says that the firewall has its rule
+_METADATA_ADDRESSES = "169.254.169.254", "fd00:ec2::254"
 
 
 class GuestSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -62,6 +66,13 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstra
     return {key: value for key, value in request.items() if value is not None}
 
 
+def firewall(metadata_url: str) -> str:
+    """For `nft`. Keeps isolated ranks from the metadata service, which has the machine's and the store's keys."""
+    hosts = dict.fromkeys(filter(None, [urlsplit(metadata_url).hostname, *_METADATA_ADDRESSES]))
+    rules = "".join(f"meta skuid {ACCOUNT} {'ip6' if ':' in host else 'ip'} daddr {host} reject; " for host in hosts)
+    return f"table inet ebbtide {{ chain output {{ type filter hook output priority 0; {rules}}}; }}"
+
+
 def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
     """A script for cloud-init. However the guest ends, or fails to begin, the machine powers off."""
     settings = GuestSettings(
@@ -71,7 +82,7 @@ def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
         metadata_url=spec.metadata_url,
         endpoint=spec.endpoint,
     )
-    path = f"{spec.directory}/guest.json"
+    path, closed = f"{spec.directory}/guest.json", f"{spec.directory}/{METADATA_CLOSED}"
     start = [
         "systemd-run",
         "--unit=ebbtide-agent",
@@ -84,6 +95,7 @@ def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
     steps = [
         shlex.join(["mkdir", "-p", spec.directory]),
         shlex.join(["printf", "%s", msgspec.json.encode(settings).decode()]) + f" > {shlex.quote(path)}",
+        f"{{ {shlex.join(['nft', firewall(spec.metadata_url)])} && : > {shlex.quote(closed)} || :; }}",
         shlex.join(start),
     ]
     # A machine that has rebooted has lost its agent and its work, and nothing else on it would power it off.

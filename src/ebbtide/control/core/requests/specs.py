@@ -46,6 +46,8 @@ def check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"stall_s must be above 0, not {spec.stall_s}")
     if not (1 <= spec.threads <= MAX_THREADS and 0 <= spec.rank_bytes <= MAX_RANK_BYTES):
         raise InvalidError(f"threads must be from 1 to {MAX_THREADS}, and rank_bytes from 0 to {MAX_RANK_BYTES}")
+    if (start := spec.program.start if spec.program else spec.entry).startswith("/") or ".." in start.split("/"):
+        raise InvalidError(f"{start[:200]!r} must be a path within the job's files, with no `..`")
     _check_limits(spec.limits, spec)
     try:
         make_policy(spec.policy, spec.policy_options)
