@@ -1,13 +1,13 @@
-"""Bringing a job's files back, or fetching them, destroys nothing of the user's, and says where it is unsure."""
+"""Syncing a job's files, or fetching them, destroys nothing of the user's, and says where it is unsure."""
 
 import os
 
 import pytest
 
-from ebbtide.client.bring_back import ShippedFolder
+from ebbtide.client import ClientError
 from tests.job.test_shipping import write
 
-SCRIPT = "echo job > state; rm mesh; echo done >> log; rm -rf out; mkdir out; echo 1 > out/step1"
+SCRIPT = "echo job > state; rm mesh; echo done >> log; rm -rf out; mkdir out; echo 1 > out/step1; echo 2 > ../above"
 
 
 @pytest.fixture(scope="module")
@@ -16,46 +16,59 @@ def client(shared_cluster):
         yield connected
 
 
+def run(client, case, script):
+    return client.wait(client.run(["sh", "-c", script], 1, directory=case).id, 120).id
+
+
+def texts(folder):
+    return {str(path.relative_to(folder)): path.read_text() for path in folder.rglob("*") if path.is_file()}
+
+
 @pytest.fixture(scope="module")
 def ended(client, tmp_path_factory):
     """One job that has completed, and its directory as it was shipped."""
-    write(case := tmp_path_factory.mktemp("case"), {"mesh": "", "log": "", ".ebbtideignore": "out/", "out/step2": ""})
-    folder = ShippedFolder(case)
-    return client.wait(client.run(["sh", "-c", SCRIPT], 1, directory=case).id, 120).id, folder
+    write(case := tmp_path_factory.mktemp("top") / "case", {"mesh": "", "log": ""})
+    return run(client, case, SCRIPT), case
 
 
-def test_no_file_of_another_folder_counts_as_shipped(client, ended, tmp_path):
+def test_a_fetch_into_another_folder_removes_nothing_and_stays_inside(client, ended, tmp_path, caplog):
     write(tmp_path, {"state": "mine", "mesh": "mine"})
-    assert "kept state, which was not shipped" in client.bring_back(ended[0], ShippedFolder(tmp_path)).failures[0]
-    assert (tmp_path / "state").read_text() == (tmp_path / "mesh").read_text() == "mine"
+    made = {"state": "job\n", "log": "done\n", "out/step1": "1\n", "_parent/above": "2\n"}
+    for _ in range(2):
+        assert set(client.save_files(job := ended[0], tmp_path)) == {tmp_path / name for name in made}
+        assert texts(tmp_path) == made | {"mesh": "mine", f".ebbtide-kept/{job}/state": "mine"}
+    assert caplog.messages == [f"kept the earlier state in .ebbtide-kept/{job}"]
 
 
 @pytest.mark.parametrize("link", [os.symlink, os.link])
 def test_a_fetch_replaces_a_link_and_not_the_file_behind_it(client, ended, tmp_path, link):
     write(tmp_path, {"reference": "mine"})
-    (tmp_path / "reference").chmod(0o400)
     link(tmp_path / "reference", state := tmp_path / "state")
     client.save_files(ended[0], tmp_path)
-    assert (state.read_text(), state.stat().st_mode & 0o777) == ("job\n", 0o400)
-    assert (tmp_path / "reference").read_text() == "mine"
+    assert (state.read_text(), (tmp_path / "reference").read_text()) == ("job\n", "mine")
+
+
+def test_a_fetch_changes_nothing_behind_a_link_to_a_folder(client, ended, tmp_path):
+    write(tmp_path, {"base/step1": "mine"})
+    (tmp_path / "out").symlink_to("base")
+    client.save_files(job := ended[0], tmp_path)
+    assert [(tmp_path / name / "step1").read_text() for name in ("base", "out")] == ["mine", "1\n"]
+    assert os.readlink(tmp_path / ".ebbtide-kept" / job / "out") == "base"
 
 
 def test_what_may_differ_from_a_run_in_place_is_named(client, ended):
-    job, folder = ended
-    (folder.root / "log").write_text("done\n")
-    remarks = "\n".join(client.bring_back(job, folder).remarks)
-    assert "kept log, which has changed" in remarks and "out, which was not shipped, still has older" in remarks
-    folder.root.rename(folder.root.with_name("renamed"))
-    assert "has been moved or removed" in client.bring_back(job, folder).failures[0]
+    job, case = ended
+    (case / "log").write_text("done\n")
+    assert client.sync(job, case).remarks == ["log has changed here too, to the same as the job's version"]
+    case.rename(case.with_name("renamed"))
+    with pytest.raises(ClientError, match="has been moved or removed"):
+        client.sync(job, case)
 
 
 @pytest.mark.parametrize("status", [0, 3])
-def test_a_file_that_a_failed_job_has_left_in_tmpdir_is_kept(client, tmp_path, status):
-    write(tmp_path, {"mesh": "1", "parts/a": "22", "restart": "333", "old": "4444", "item": "55555"})
-    script = "cp old $TMPDIR; rm old; cp -p item $TMPDIR; mv item done; "
-    script += f"mv mesh $TMPDIR/in; mv parts restart $TMPDIR; echo >> $TMPDIR/restart; exit {status}"
-    folder = ShippedFolder(tmp_path)
-    client.bring_back(client.wait(client.run(["sh", "-c", script], 1, directory=tmp_path).id, 120).id, folder)
-    assert sorted(path.name for path in tmp_path.rglob("*")) == (
-        ["a", "done", "mesh", "parts", "restart"] if status else ["done"]
-    )
+def test_an_input_that_the_job_has_used_up_in_tmpdir_is_kept(client, tmp_path, status):
+    write(tmp_path, inputs := {"in.gz": "1", "parts/a": "22", "restart": "333"})
+    script = "mv in.gz parts restart $TMPDIR; echo new > restart; cd $TMPDIR; cat in.gz in.gz > in; rm in.gz"
+    outcome = client.sync(job := run(client, tmp_path, f"{script}; exit {status}"), tmp_path)
+    assert texts(tmp_path) == {"restart": "new\n"} | {f".ebbtide-kept/{job}/{name}": inputs[name] for name in inputs}
+    assert outcome.on_kept == [f"kept the earlier restart, parts/a, in.gz in .ebbtide-kept/{job}"]

@@ -12,7 +12,6 @@ from playwright.sync_api import expect
 
 from ebbtide.client import Client, ClientError, RefusedError, UnreachableError
 from ebbtide.client.access import read_access
-from ebbtide.client.bring_back import ShippedFolder
 from ebbtide.cluster.services import SETTINGS
 from ebbtide.transport.authority import Authority
 from tests.conftest import eventually, run_command
@@ -88,10 +87,9 @@ def test_a_client_on_another_host_sends_and_fetches_large_files(proxied, tmp_pat
     monkeypatch.setattr("ebbtide.client.objects.own_folder", lambda *_: None)  # or it would use the store's folder
     (tmp_path / "input").write_bytes(data := os.urandom(40 << 20))
     with Client.connect(proxied) as client:
-        folder = ShippedFolder(tmp_path)
         job = client.run(["cp", "input", "output"], 1, directory=tmp_path).id
         assert client.wait(job, 120).state == "completed"
-        client.bring_back(job, folder)
+        client.sync(job, tmp_path)
     assert (tmp_path / "output").read_bytes() == data
 
 

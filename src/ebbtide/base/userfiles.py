@@ -77,12 +77,6 @@ def copy_access(model: Path, new: Path) -> bool:
     return (new.stat().st_uid, new.stat().st_gid) == (old.st_uid, old.st_gid)
 
 
-def overwrite(target: Path, draft: Path) -> None:
-    """Moves a draft's contents into the file itself, which so keeps its owner and its hard links."""
-    with open(draft, "rb") as file:
-        _copy_into(target, draft, draft.with_name(f"{draft.name}.whole"), file.fileno())
-
-
 def write_bytes(path: Path | str, content: bytes) -> None:
     with replacing(path) as draft:
         draft.write_bytes(content)
@@ -96,6 +90,18 @@ def on_termination(handler: Callable[[int, Any], None]) -> AbstractContextManage
 def exiting_on_termination() -> AbstractContextManager[None]:
     """Makes such a signal raise `SystemExit`, so that clean-up code runs."""
     return on_termination(lambda number, _: sys.exit(128 + number))
+
+
+@contextmanager
+def deferring_signals() -> Iterator[None]:
+    """Meanwhile, the signals that ask a command to stop wait."""
+    deferred: list[int] = []
+    try:
+        with _handling([signal.SIGINT, *_TERMINATIONS], lambda number, _: deferred.append(number)):
+            yield
+    finally:
+        for number in deferred:
+            signal.raise_signal(number)
 
 
 @contextmanager
@@ -139,9 +145,7 @@ def _copy_into(target: Path, draft: Path, whole: Path, lock: int) -> None:
     The copy is made by a process of its own, which goes on if this one is killed. Until it ends, the new contents are
     kept in `whole`.
     """
-    deferred: list[int] = []
-    deferring = _handling([signal.SIGINT, *_TERMINATIONS], lambda number, _: deferred.append(number))
-    with deferring, open(target, "r+b") as file:
+    with deferring_signals(), open(target, "r+b") as file:
         old_size = target.stat().st_size
         try:
             os.posix_fallocate(file.fileno(), 0, draft.stat().st_size or 1)
@@ -152,8 +156,6 @@ def _copy_into(target: Path, draft: Path, whole: Path, lock: int) -> None:
         command = [sys.executable, "-ISc", _COPY, str(whole)]
         if subprocess.run(command, stdout=file, pass_fds=[lock], start_new_session=True).returncode:
             raise OSError(errno.EIO, f"it is half written, and its whole contents are in {whole}", str(target))
-    for number in deferred:
-        signal.raise_signal(number)
 
 
 @contextmanager

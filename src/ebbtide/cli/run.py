@@ -1,13 +1,16 @@
 """`ebbtide run`, which takes the place of `mpiexec`."""
 
 import logging
+import operator
 import os
 import secrets
 import sys
 import time
+from collections.abc import Callable
 from contextlib import nullcontext, suppress
 from functools import partial
 from http import HTTPStatus
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import click
@@ -24,7 +27,7 @@ from ebbtide.client import Client, ClientError, RefusedError, UnreachableError
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
-    from ebbtide.client.bring_back import ShippedFolder
+    from ebbtide.job.loading.project import Plan
 
 INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
 LOOK_EVERY_S = 0.5  # at whether the output can still be written
@@ -46,7 +49,6 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     Standard input goes to rank 0. The exit status is the program's. Ctrl-C cancels the job.
     With --array it only submits the jobs, and reads no input.
     """
-    from ebbtide.client.bring_back import ShippedFolder
     from ebbtide.client.submission import JobConfig, prepare, with_streamed_input
 
     if logging.lastResort:  # which prints the remarks on a submission
@@ -58,20 +60,19 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     if "array" in given:
         return submit_array(client, JobConfig(**given), submission_id, wait=False, parsable=parsable, as_json=as_json)
     key = submission_id or secrets.token_hex(12)  # so that the job has an id even if the reply never comes
-    signals, may_have_made_it = StopSignals(), False
+    signals, may_have_made_it, inputs = StopSignals(), False, dict[bytes, tuple[int, int]]()
     click.get_current_context().with_resource(signals.handled())
     try:
         streams_input = not parsable and may_never_end()
         with nullcontext() if streams_input else standard_input() as stdin, running_user_code():
             config = JobConfig(stdin=stdin, **given)
-            folder = None if parsable else ShippedFolder(include=config.include)
-            submission = prepare(config)
+            submission = prepare(config, planning=operator.call if parsable else partial(_noting_versions, inputs))
             may_have_made_it = _status(client, client.job_id(key)) is None
             job = client.send(with_streamed_input(submission) if streams_input else submission, key)
-        if folder is None:
+        if parsable:
             return click.echo(job.id)
         may_have_made_it = True
-        sys.exit(_see_through(client, job, folder, as_json, signals))
+        sys.exit(_see_through(client, job, inputs, as_json, signals))
     except UnreachableError as error:
         if not may_have_made_it:
             raise
@@ -84,19 +85,33 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
         signals.die()
 
 
+def _noting_versions(inputs: dict[bytes, tuple[int, int]], plan: Callable[..., "Plan"], *arguments: Any) -> "Plan":
+    """Notes each file's version before it is read, so that no later edit goes unnoticed."""
+    from ebbtide.cli.syncing import versions_of
+    from ebbtide.client.own_output import output_files
+
+    paths, root = set((chosen := plan(*arguments)).files) - output_files(), Path.cwd()
+    inputs |= versions_of(root, (os.fsencode(os.path.relpath(path, root)) for path in paths))
+    return chosen
+
+
 def _see_through(
-    client: Client, job: api.JobStatus, folder: "ShippedFolder", as_json: bool, signals: StopSignals
+    client: Client, job: api.JobStatus, inputs: dict[bytes, tuple[int, int]], as_json: bool, signals: StopSignals
 ) -> int:
     """Follows the job until it stops, brings its files back, and returns the exit status."""
+    from ebbtide.cli.syncing import Syncer
+
     say(f"submitted {job.id}")
     submitted_at, explain_after_s = time.monotonic(), EXPLAIN_WAIT_S
     with following(client, job) as (patient, _):
         relay = Relay(patient, job.id, all_to_stderr=as_json)
         forwarder = Forwarder(patient, job.id, signals.has_come)
+        syncer = Syncer(patient, job.id, Path.cwd(), inputs)
         with suppress(Signalled):
             if job.spec.program and job.spec.program.stdin_stream:
                 forwarder.start()
             while not (job.has_stopped or relay.write_error or forwarder.error):
+                syncer.follow(job)
                 job = patient.job(job.id, wait_s=LOOK_EVERY_S)
                 if job.state == "queued" and (waited_s := time.monotonic() - submitted_at) > explain_after_s:
                     say(f"{job.id} is queued: {job.reason}")
@@ -112,7 +127,7 @@ def _see_through(
             return signals.die() if signals.first else UNKNOWN_END
         with holding_up_down(patient, job):
             # The files come first, since the job can be resumed while a slow reader holds the output up.
-            failures = _bring_back(patient, job.id, folder) + relay.finish(job.state in api.ENDED)
+            failures = syncer.finish() + relay.finish(job.state in api.ENDED)
     with suppress(ClientError):
         if job.how_to_resume and client.with_patience(0).job(job.id).term != job.term:
             failures.append(f"{job.id} has been resumed meanwhile, so some of its output or files may be from then")
@@ -147,21 +162,6 @@ def _cancel(client: Client, job: str) -> api.JobStatus | None:
     except (ClientError, Signalled):
         say(f"{job} may still be running, and billed. End it with `ebbtide cancel {job}`")
         return None
-
-
-def _bring_back(client: Client, job: str, folder: "ShippedFolder") -> list[str]:
-    """Returns what went wrong."""
-    advice = f"`ebbtide result {job} --files FOLDER` fetches the job's files"
-    try:
-        outcome = client.bring_back(job, folder)
-    except ClientError as error:
-        return [f"its files could not be brought back: {error}", advice]
-    except Signalled:
-        say(f"not all files have been brought back; {advice}")
-        raise
-    for remark in outcome.remarks:
-        say(remark)
-    return [*outcome.failures, advice] if outcome.failures else []
 
 
 def _remarks_on_end(job: api.JobStatus) -> list[str]:

@@ -2,7 +2,7 @@
 
 `calls.Client` has a method for each route of the API, and `transport` finds the leading controller. A submission is
 built in `submission` and `upload`. A job's saved data is read by `data`, `saved` and `objects`, and written to the
-user's disk by `files`.
+user's disk by `files` and `sync`.
 """
 
 from ebbtide.client.access import Access

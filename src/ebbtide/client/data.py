@@ -1,20 +1,24 @@
 """The client's calls that read what a job has saved: its result, its output, its arrays and its blocks' states."""
 
 import hashlib
+import logging
+import os
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.history import History
-from ebbtide.client.errors import ClientError
+from ebbtide.client.errors import ClientError, DamagedDataError
 from ebbtide.client.selections import ArrayInfo, Iterations
-from ebbtide.client.transport import Transport
+from ebbtide.client.transport import Transport, job_path, parse
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
     from numpy.typing import NDArray
 
-    from ebbtide.client.bring_back import Outcome, ShippedFolder
     from ebbtide.client.saved import SavedData
+    from ebbtide.client.sync.folder import Occasion, Outcome
+
+log = logging.getLogger(__name__)
 
 
 class DataCalls:
@@ -86,16 +90,35 @@ class DataCalls:
         return self._saved(job).files()
 
     def save_files(self, job: str, folder: Path | str) -> list[Path]:
-        """Streams those files into a folder, where each replaces any file of its name. Returns their paths."""
-        return self._saved(job).save_files(Path(folder))
+        """Syncs a folder with all that the job has written, and returns the paths of the regular files."""
+        from ebbtide.client.sync.listing import shown
+
+        outcome = self._sync(job, Path(folder), "fetch")
+        for remark in (*outcome.remarks, *outcome.on_kept):
+            log.warning("%s", remark)
+        for name, error in outcome.errors.items():
+            if isinstance(error, OSError):
+                raise OSError(error.errno, error.strerror, os.path.join(folder, shown(name)))
+        root = Path(folder).resolve()
+        paths = [folder / path.relative_to(root) if path.is_relative_to(root) else path for path in outcome.files]
+        if losses := outcome.losses + [f"the file {shown(name)}: {error}" for name, error in outcome.errors.items()]:
+            raise DamagedDataError(losses, paths)
+        return paths
 
     def missed_files(self, job: str) -> list[str]:
         """A sentence for each file of this host, above its directory, that a completed program has sought in vain."""
         return self._saved(job).missed_files()
 
-    def bring_back(self, job: str, folder: "ShippedFolder") -> "Outcome":
-        """Changes the folder as a program that has stopped changed its copy. Newer and unshipped files are kept."""
-        return self._saved(job).bring_back(folder)
+    def sync(self, job: str, folder: Path | str = ".", *, has_stopped: bool = True) -> "Outcome":
+        """Changes the job's directory as the job has changed its copy since the last sync, as `ebbtide run` does.
+
+        Until the job `has_stopped`, a name that somebody else has changed too is left alone.
+        """
+        return self._sync(job, Path(folder), "stop" if has_stopped else "save")
+
+    def _sync(self, job: str, folder: Path, occasion: "Occasion") -> "Outcome":
+        status = parse(self._transport.request("GET", job_path(job), None, None), api.JobStatus)
+        return self._saved(status.id).sync(status, folder, occasion)
 
     def _answer(self, job: str) -> tuple[bytes | bytearray | memoryview, str, int]:
         value, digest, iterations = self._saved(job).answer()
