@@ -1,13 +1,13 @@
-"""Packs small jobs in the test's own process."""
+"""Packs a job of one file in the test's own process, for rigs that stand in for the client and the controller."""
 
 import io
+import zipfile
+from pathlib import Path
 
-from ebbtide.job.loading import shipping
-from ebbtide.job.loading.project import plan
 
-
-def bundle(target, include=()):
-    """The job's files as a zip in memory, and the job's entry within it."""
-    chosen = plan(target, include)
-    shipping.write(chosen, archive := io.BytesIO())
-    return archive.getvalue(), chosen.entry
+def bundle(target):
+    """The job's file as a zip in memory, and the job's entry within it."""
+    source, _, name = target.rpartition(":")
+    with zipfile.ZipFile(archive := io.BytesIO(), "w") as zipped:
+        zipped.write(source, Path(source).name)
+    return archive.getvalue(), f"{Path(source).name}:{name}"

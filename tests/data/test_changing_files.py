@@ -11,7 +11,7 @@ import pytest
 from ebbtide import JobError
 from ebbtide.client import ClientError, upload
 from ebbtide.job.inputs import InputFile, read_box
-from ebbtide.job.loading import project, shipping
+from ebbtide.job.loading import shipping, whole_folder
 
 
 def rewrite(path):
@@ -35,9 +35,8 @@ def test_a_shipped_file(change, tmp_path):
 
     changes, table = [change], tmp_path / "table.npy"
     np.save(table, np.zeros(1 << 20))
-    (tmp_path / "job.py").touch()
     with pytest.raises(JobError, match=r"table\.npy changed"):
-        shipping.write(project.plan(f"{tmp_path}/job.py:Job", ["table.npy"]), Changing())
+        shipping.write(whole_folder.plan_folder(tmp_path), Changing())
 
 
 @pytest.mark.parametrize("change", [rewrite, rewrite_under_the_old_time])

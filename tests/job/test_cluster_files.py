@@ -9,7 +9,7 @@ from ebbtide.base.history import History
 from ebbtide.cluster import ClusterConfig
 from ebbtide.cluster.cluster import configure
 from ebbtide.job.environment import looks_secret
-from ebbtide.job.loading.project import plan
+from ebbtide.job.loading.project import find_project
 from ebbtide.job.loading.whole_folder import plan_folder
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.marks import mark_regardless
@@ -25,7 +25,8 @@ OWN = {
 
 
 def shipped(folder, *patterns):
-    return {str(file.relative_to(folder)) for file in plan(f"{folder}/job.py:Solver", patterns).files}
+    files = find_project(f"{folder}/job.py:Solver").plan(patterns).files
+    return {str(file.relative_to(folder)) for file in files if file.is_file()}
 
 
 @pytest.mark.parametrize("directory", [".ebbtide", "state", "cases/deep/state", "."])
@@ -49,7 +50,7 @@ def test_a_clusters_secrets_are_known_under_any_name_and_outside_its_directory(t
     shutil.copy(cluster / "authority.json", tmp_path / "authority.bak")
     mark_regardless(DirectorySpec(str(tmp_path / "saved")), "ebbtide-0123456789ab")
     History("client", tmp_path / "cases").close()
-    for files in plan(f"{tmp_path}/job.py:Solver", ["**/*"]).files, plan_folder(tmp_path).files:
+    for files in find_project(f"{tmp_path}/job.py:Solver").plan(["**/*"]).files, plan_folder(tmp_path).files:
         assert {str(file.relative_to(tmp_path)) for file in files if file.is_file()} == set(own)
 
 

@@ -12,13 +12,13 @@ import scipy.sparse
 import scipy.sparse.linalg
 
 import ebbtide
+from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.examples.cg import ConjugateGradients
 from ebbtide.examples.heat import RATE, Heat
 from ebbtide.examples.integrate import Integrate, damped_wave
 from ebbtide.examples.relax import DIAGONAL, Relax
 from ebbtide.job.loading import shipping
 from ebbtide.local.check_job import check
-from tests import bundles
 from tests.job.rig import EXAMPLES, assert_same_bits_anywhere, build_native
 
 
@@ -86,11 +86,12 @@ def test_each_example_stands_alone_and_passes_the_check(target, params):
 @pytest.mark.skipif(not shutil.which("cc"), reason="building the library needs a C compiler")
 def test_the_c_kernel_communicates_from_its_own_loop_and_ships_built(tmp_path):
     target = build_native(tmp_path)
-    archive, _ = bundles.bundle(target)
-    shipping.unpack(archive, tmp_path / "worker")
+    shipping.unpack(prepare(JobConfig(target)).code, tmp_path / "worker")
 
     assert check(target, {"size": 12, "blocks": 4}).ok
     code = "import ebbtide, native; o = ebbtide.run(native.Poisson, 12, 120); print(o.result['error'], o.iterations)"
-    without_compiler = subprocess.check_output([sys.executable, "-c", code], cwd=tmp_path / "worker", env={"PATH": ""})
+    without_compiler = subprocess.check_output(
+        [sys.executable, "-c", code], cwd=f"{tmp_path}/worker{tmp_path}", env={"PATH": ""}
+    )
     error, iterations = map(float, without_compiler.split())
     assert error < 1e-11 and iterations > 1

@@ -192,12 +192,12 @@ def test_an_odd_exception_fails_the_job_once_with_its_cause(run_job, tmp_path, w
     [
         *((f"raise ValueError({message})", "ValueError: [xm]") for message in ODD.values()),
         ("os.abort()", "(?s)SIGABRT in the job's import or constructor.*in __init__"),
-        ("ebbtide.job.loading.first_build.build(__file__ + ':Probe', [], {})", "put that under `if __name__"),
+        ("ebbtide.local.first_build.build(__file__ + ':Probe', [], {})", "put that under `if __name__"),
     ],
 )
 def test_a_build_that_goes_wrong_is_refused_and_spares_the_submitting_program(run_job, tmp_path, build, cause):
     with pytest.raises(JobError, match=cause):
-        run_job(write_job(tmp_path, "import ebbtide.job.loading.first_build", build))
+        run_job(write_job(tmp_path, "import ebbtide.local.first_build", build))
 
 
 def daemons(notes):

@@ -6,7 +6,7 @@ import inspect
 from contextlib import contextmanager
 
 from ebbtide.examples import heat
-from ebbtide.job.loading.project import plan
+from ebbtide.job.loading.project import find_project
 
 
 @contextmanager
@@ -29,4 +29,4 @@ def collections_that_parse():
 
 def test_planning_survives_other_code_that_parses_during_a_collection():
     with collections_that_parse():
-        assert plan(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"
+        assert find_project(f"{inspect.getfile(heat)}:Heat").entry == "heat.py:Heat"

@@ -9,11 +9,10 @@ import zipfile
 import pytest
 
 from ebbtide import JobError
-from ebbtide.client.submission import as_file
-from ebbtide.job.loading import first_build, shipping
+from ebbtide.client.submission import JobConfig, prepare
+from ebbtide.job.loading import shipping
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.rank.local import LocalRanks
-from tests import bundles
 from tests.job.test_shipping import write
 
 JOB = """
@@ -74,7 +73,7 @@ LAYOUTS = {
     "a broken file that nothing imports": ("job.py", "from pkg.a import value", {**PACKAGE, "pkg/old.py": "print 1"}),
     "an executable": (
         "job.py",
-        "import subprocess\nBUNDLE = ['tool']\ndef value(): return int(subprocess.check_output('./tool'))",
+        "import subprocess\ndef value(): return int(subprocess.check_output('./tool'))",
         {"tool": "#!/bin/sh\necho 42"},
     ),
 }
@@ -92,17 +91,15 @@ def test_a_project_runs_from_its_bundle(tmp_path, monkeypatch, layout):
     source, top, others = LAYOUTS[layout]
     project, worker = tmp_path / "project", tmp_path / "worker"
     file = source if source.endswith(".py") else source.replace(".", "/") + ".py"
-    write(project, {file: JOB.format(top), "unused.py": "", **others})
+    write(project, {file: JOB.format(top), **others})
     if "tool" in others:
         (project / "tool").chmod(0o755)
     monkeypatch.chdir(project)
-    chosen, _ = first_build.build(as_file(f"{source}:Solver"), [], {})
-    shipping.write(chosen, archive := io.BytesIO())
-    shipping.unpack(archive, worker)
+    submission = prepare(JobConfig(f"{source}:Solver", include=["../lib"] if "../lib" in top else []))
+    shipping.unpack(submission.code, worker)
     monkeypatch.chdir(tmp_path)
     shutil.rmtree(project)
-    assert not list(worker.rglob("unused.py"))
-    assert result_of(worker, chosen.entry) == 42
+    assert result_of(f"{worker}{submission.spec.directory[0]}", submission.spec.entry) == 42
 
 
 def test_a_bundle_that_records_no_modes_still_loads(tmp_path):
@@ -123,4 +120,4 @@ def test_a_helper_may_hide_a_standard_module(tmp_path):
 def test_a_file_name_that_is_not_utf_8_is_refused_by_name(tmp_path):
     write(tmp_path, {"job.py": JOB.format(VALUE), os.fsdecode(b"mesh-\xe9.dat"): ""})
     with pytest.raises(JobError, match=re.escape(r"mesh-\udce9.dat")):
-        bundles.bundle(f"{tmp_path}/job.py:Solver", ["*.dat"])
+        prepare(JobConfig(f"{tmp_path}/job.py:Solver"))

@@ -1,16 +1,14 @@
 """Bundling a job's code, and unpacking it safely."""
 
 import io
-import os
 import zipfile
 
 import pytest
 
 from ebbtide import JobError
 from ebbtide.client.submission import as_file
-from ebbtide.job.loading import first_build, shipping
-from ebbtide.job.loading.project import plan
-from tests import bundles
+from ebbtide.job.loading import shipping
+from ebbtide.local import first_build
 
 JOB = """
 import ebbtide
@@ -31,30 +29,14 @@ def write(folder, files):
         (folder / name).write_text(text)
 
 
-def test_a_bundle_holds_what_the_job_imports_and_names_and_nothing_else(tmp_path):
-    shipped = {
-        "main.py": "import loader_mesh\nBUNDLE = ['*.csv']\n" + JOB,
-        "loader_mesh.py": "def later():\n    from kernels.fast import go\n",
-        "kernels/fast.py": "",
-        "table.csv": "",
-        "data/a.bin": "",
-    }
-    write(tmp_path, shipped | {"unused.py": "", "data/.token": "", "kernels/__pycache__/fast.pyc": ""})
-    archive, entry = bundles.bundle(f"{tmp_path}/main.py:Solver", ["data"])
-    assert zipfile.ZipFile(io.BytesIO(archive)).namelist() == sorted(shipped)
-    os.utime(tmp_path / "main.py", (1e9, 1e9))
-    assert bundles.bundle(f"{tmp_path}/main.py:Solver", ["data"]) == (archive, "main.py:Solver")
-    shipping.unpack(archive, tmp_path / "there")
-    assert blocks_of(f"{tmp_path}/there/{entry}", blocks=5) == 5
-
-
 @pytest.mark.parametrize(
     ("target", "include", "message"),
     [
         ("main.py", [], "FILE.py:Class"),
         ("absent.py:Solver", [], "no Python file absent.py"),
         ("broken.py:Solver", [], "broken.py is not valid Python.*line 1"),
-        ("main.py:Solver", ["../other"], "outside the job's folder"),
+        ("main.py:Solver", ["../other"], "nothing in .* matches"),
+        ("main.py:Solver", [".."], "holds the job's own folder"),
         ("main.py:Solver", ["*.dat"], "nothing in .* matches"),
     ],
 )
@@ -62,7 +44,7 @@ def test_a_bad_bundle_is_refused(tmp_path, monkeypatch, target, include, message
     write(tmp_path, {"main.py": JOB, "broken.py": "def"})
     monkeypatch.chdir(tmp_path)
     with pytest.raises(JobError, match=message):
-        bundles.bundle(target, include)
+        first_build.build(target, include, {})
 
 
 @pytest.mark.parametrize(
@@ -103,4 +85,4 @@ def test_unpacking_stays_inside_its_folder(tmp_path):
 def test_a_malformed_pattern_is_refused_by_name(tmp_path):
     write(tmp_path, {"job.py": JOB, "data/a.txt": ""})
     with pytest.raises(JobError, match=r"cannot ship data/\*\*\.csv"):
-        plan(f"{tmp_path}/job.py:Solver", ["data/**.csv"])
+        first_build.build(f"{tmp_path}/job.py:Solver", ["data/**.csv"], {})

@@ -7,11 +7,9 @@ import pytest
 
 from ebbtide.client import RefusedError
 from ebbtide.client.splicer import Splicer
-from ebbtide.job.loading import first_build
 from tests.conftest import run_command
 from tests.control.test_logs import LINES, STDOUT, LogChunk, Printout
 from tests.control.world import World
-from tests.job.test_projects import JOB
 from tests.job.test_shipping import write
 from tests.known_issues.shown import Shown, expect
 from tests.upgrade.test_repeated_programs import send_as_before
@@ -71,13 +69,6 @@ def test_a_fetch_changes_nothing_behind_a_link_to_a_folder(shared_cluster, case,
     with shared_cluster.client() as client:
         client.save_files("go", tmp_path)
     expect((tmp_path / "base/new").read_text() == "mine", "the file behind the link was overwritten")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="the first build runs no generator of the user's")
-def test_the_files_that_a_users_own_generator_will_seek_are_shipped(tmp_path):
-    top = "import pathlib\nFILES = (path for folder in ['data'] for path in pathlib.Path(folder).glob('*'))"
-    write(tmp_path, {"data/a": "", "job.py": JOB.format(top)})
-    expect(tmp_path / "data/a" in first_build.build(f"{tmp_path}/job.py:Solver", [], {})[0].files, "it stays behind")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="nothing shows what a file in TMPDIR was made from")

@@ -10,8 +10,8 @@ from msgspec import structs
 
 from ebbtide import JobError
 from ebbtide.client.errors import ClientError, RefusedError
-from ebbtide.client.submission import JobConfig, prepare
-from ebbtide.client.upload import INLINE_BYTES, as_packed_by_0_2
+from ebbtide.client.submission import JobConfig
+from ebbtide.client.upload import INLINE_BYTES
 from tests.job.test_shipping import write
 
 GROW = """
@@ -53,9 +53,9 @@ def test_an_array_never_starts_from_or_after_its_own_members(client, tmp_path, m
         assert {job.from_job for job in jobs} == set(sent[-1]) == {source}
 
 
-def test_a_repeat_with_another_variable_is_refused_in_the_older_packing_too(client, tmp_path):
+def test_a_repeat_with_another_variable_is_refused(client, tmp_path):
     (tmp_path / "grow.py").write_text(GROW)
-    first = client.send(as_packed_by_0_2(prepare(JobConfig("grow.py:Grow"))), "mesh")
+    first = client.submit("grow.py:Grow", submission_id="mesh")
     assert client.submit("grow.py:Grow", submission_id="mesh").id == first.id
     with pytest.raises(RefusedError, match="different job"):
         client.submit("grow.py:Grow", submission_id="mesh", env={"MESH": "fine"})
@@ -93,16 +93,16 @@ def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path
         with zipfile.ZipFile(io.BytesIO(submission.code)) as bundle:
             decks = [bundle.read(name) for name in bundle.namelist() if name.endswith("deck")]
         shipped.append((decks, submission.spec.blocks))
-        write(tmp_path, {"deck": "newer", "second.deck": ""})
+        write(tmp_path, {"deck": "newer"} | ({} if config.include else {"second.deck": ""}))  # which would stop it
 
     shipped, client.send = [], send_while_the_user_edits
-    job = GROW + "BUNDLE = ['deck']; Grow.blocks = len(open('deck').read())"
+    job = GROW + "Grow.blocks = len(open('deck').read())"
     write(tmp_path, {"job.py": job, "deck": "old", "own1": "", "own2": ""})
     client.submit_array(structs.replace(config, array="1-2"))
     assert shipped == [([b"old"], 3)] * 2
 
 
-@pytest.mark.parametrize("use", ["BUNDLE = ['field.npy']", "ebbtide.Input('field.npy')"])
+@pytest.mark.parametrize("use", ["", "ebbtide.Input('field.npy')"])
 def test_an_array_stops_if_a_file_that_is_too_large_to_hold_has_changed(client, tmp_path, monkeypatch, use):
     def send_and_edit(submission, key):
         job = send(submission, key)

@@ -76,10 +76,9 @@ def test_ignored_files_and_secrets_stay_behind(case):
 def test_drawn_ignore_files_keep_what_git_keeps(case):
     files = ["a.in", "b1.log", "#c", "d e"]
     write(case, {f"{folder}{name}": "" for folder in ("", "data/", "data/old/", "old/data/") for name in files})
-    words = ["*", "*", "**", "data", "old", "*.in", "?1.*", "[^a]*", "*[[:digit:]]*", "\\#c", "d\\ e", "?a**", "da**"]
+    words = ["*", "*", "**", "data", "old", "*.in", "?1.*", "[^a]*", "*[0-9]*", "\\#c", "d\\ e", "?a**"]
     git = ["git", "-c", "core.excludesFile=", f"--git-dir={case.parent / 'git'}", f"--work-tree={case}"]
     subprocess.run([*git, "init", "-q"], check=True)
-    refused = 0
     for seed in range(300):
         draw = random.Random(seed)
         lines = [
@@ -90,21 +89,14 @@ def test_drawn_ignore_files_keep_what_git_keeps(case):
         ]
         write(case, {".ebbtideignore": "\n".join(lines)})
         kept = subprocess.check_output([*git, "ls-files", "-o", "-X", ".ebbtideignore"], cwd=case, text=True)
-        try:
-            ours = {str(path.relative_to(case)) for path in whole_folder.plan_folder(case).files if path.is_file()}
-        except JobError as error:
-            refused += 1
-            assert "versions of git differ" in str(error) and any("da**" in line for line in lines)
-        else:
-            assert ours == set(kept.splitlines()), lines
-    assert refused < 20
+        ours = {str(path.relative_to(case)) for path in whole_folder.plan_folder(case).files if path.is_file()}
+        assert ours == set(kept.splitlines()), lines
 
 
-def test_a_line_that_versions_of_git_read_differently_is_refused_where_that_matters(case):
-    write(case, {"data/x": "", ".ebbtideignore": "x\n!da**/x"})
-    assert "data/x" in names(shipped(case))
-    write(case, {"data/old/x": ""})
-    with pytest.raises(JobError, match=r"versions of git differ .* data/old/x.*`!da\*\*/x`"):
+@pytest.mark.parametrize("line", ["*[[:digit:]]*", "a\\/b"])
+def test_a_line_that_would_not_be_read_as_git_reads_it_is_refused(case, line):
+    write(case, {".ebbtideignore": line})
+    with pytest.raises(JobError, match=r"cannot read .*\.ebbtideignore"):
         submission(case)
 
 
@@ -222,8 +214,3 @@ def test_a_setting_that_is_plainly_no_credential_is_shipped(case, text):
 def test_code_in_a_hidden_folder_is_not_read_as_settings(case):
     write(case, {".deps/yaml/parser.py": "token = self.get_token()"})
     assert not whole_folder.plan_folder(case).withheld
-
-
-def test_an_escaped_slash_is_a_slash_as_under_git(case):
-    write(case, {"a/b": "", "a/c": "", ".ebbtideignore": "a\\/b\n"})
-    assert os.listdir(shipped(case) / "a") == ["c"]

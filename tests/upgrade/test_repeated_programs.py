@@ -5,7 +5,7 @@ from msgspec import structs
 
 from ebbtide.client import RefusedError, upload
 from ebbtide.client.submission import JobConfig, prepare
-from ebbtide.job.loading.project import Plan
+from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.protocol import api
 from tests.job.test_shipping import write
 
@@ -16,7 +16,7 @@ def send_as_before(client, folder, files, links):
     now = prepare(config)
     spec = structs.replace(now.spec, program=structs.replace(now.spec.program, start=""))
     size = sum(file.stat().st_size for file in files)
-    plan = Plan(folder, folder, "", files, size, links, keeps_times=True, is_older_layout=True)
+    plan = Plan(folder, folder, files, size, links, keeps_times=True, is_older_layout=True)
     older = upload.with_files(api.Submission(spec, b""), plan, ())
     return client.send(older, folder.name).id, lambda: client.send(prepare(config), folder.name).id
 

@@ -14,11 +14,10 @@ import msgspec
 import pytest
 
 import ebbtide
-from ebbtide.client import RefusedError, upload
+from ebbtide.client import RefusedError
 from ebbtide.client.saved import SavedData
 from ebbtide.cluster import attach, configure, shutdown
 from ebbtide.cluster.ports import choose_ports
-from ebbtide.job.loading import shipping
 from ebbtide.protocol.api import ENDED
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
@@ -239,27 +238,6 @@ def test_a_job_that_was_cut_short_shows_what_it_had_saved(stored, upgraded, name
 def test_a_submission_id_still_counts(stored, upgraded, name):
     with pytest.raises(RefusedError, match=stored.jobs[name]["status"]["id"]):
         upgraded.submit("ebbtide.examples.heat:Heat", {"size": 8, "blocks": 1}, submission_id=f"id-{name}")
-
-
-@pytest.mark.parametrize("inline_bytes", [upload.INLINE_BYTES, 0])
-@pytest.mark.parametrize("name", ["completed-archived", "completed"])
-def test_a_repeated_submission_gets_the_job_that_it_made(stored, upgraded, name, inline_bytes, tmp_path, monkeypatch):
-    if not inline_bytes and "0.2.0" in stored.path.name:  # it sent inline even the files that are now uploaded
-        monkeypatch.setattr(upload, "INLINE_BYTES", 0)
-    job = stored.jobs[name]["status"]["id"]
-    with tarfile.open(stored.path) as archive:
-        bundle = next(each for each in archive if re.search(rf"{job}[^/]*/code-.*zip$", each.name))
-        shipping.unpack(archive.extractfile(bundle).read(), tmp_path)
-
-    def submit():
-        options = {"name": name, "workers": 2, "policy": "fixed", "submission_id": f"id-{name}"}
-        return upgraded.submit(f"{tmp_path}/jobs.py:Chain", **options).id
-
-    assert submit() == job
-    with open(tmp_path / "jobs.py", "a") as file:
-        file.write("# changed\n")
-    with pytest.raises(RefusedError, match="different job"):
-        submit()
 
 
 def test_all_is_still_there_after_this_version_has_run_and_restarted(stored, tmp_path):

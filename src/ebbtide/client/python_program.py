@@ -25,7 +25,7 @@ _FOR_GPUS = {"cupy", "pycuda", "pyopencl"}
 def describe_python(python: Path, texts: Sequence[str], shipped: Iterable[Path]) -> tuple[Interpreter, list[str]]:
     """`texts` are the command, and the scripts that it names. Also returns remarks on what may not work."""
     prefix, folders = _ask(python)
-    code, modules = _follow_imports("\n".join(texts), {path for path in shipped if path.suffix == ".py"})
+    code, modules = follow_imports("\n".join(texts), {path for path in shipped if path.suffix == ".py"})
     is_ebbtides = os.path.samefile(prefix, sys.prefix)
     traits = {SPAWNS: _SPAWNING.search(code), USES_GPU: modules & _FOR_GPUS}
     remarks = [f"The program {remark}" for remark, applies in traits.items() if applies]
@@ -55,7 +55,7 @@ def _ask(python: Path) -> tuple[str, list[str]]:
     return prefix, folders
 
 
-def _follow_imports(code: str, unread: set[Path]) -> tuple[str, set[str]]:
+def follow_imports(code: str, unread: set[Path]) -> tuple[str, set[str]]:
     """Adds each shipped file that an import may mean. Returns all that code, and its top-level imports."""
     modules: set[str] = set()
     added = code

@@ -17,16 +17,15 @@ from msgspec import Meta, Struct, structs, to_builtins
 from ebbtide.autoscale.registry import DEFAULT_POLICY
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.program import plan_program
-from ebbtide.client.python_program import own_python
+from ebbtide.client.python_program import follow_imports, own_python
 from ebbtide.client.transport import plain_value
 from ebbtide.client.upload import with_files
 from ebbtide.client.variables import check_replaced
 from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
-from ebbtide.job.loading import first_build
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
-from ebbtide.job.loading.project import Plan, outside_imports
+from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import (
     MAX_PRIORITY,
@@ -39,6 +38,7 @@ from ebbtide.job.spec import (
     Variables,
 )
 from ebbtide.job.targets import locate_class, package_root
+from ebbtide.local import first_build
 from ebbtide.protocol import api
 
 DEFAULT_WORKERS = 8
@@ -182,17 +182,17 @@ def prepare(
     optional = params.keys() - config.params.keys()
     target, interpreter = as_file(config.target), python.path if python else sys.executable
     chosen, built = first_build.build(target, config.include, params, optional, given, interpreter, planning)
-    entry, blocks = chosen.entry, built.blocks
+    entry, blocks = built.project.entry, built.blocks
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
     shown, exact = pack({key: params[key] for key in built.params})
     spec = _spec(config, blocks)
     inherits: Variables = "new" if config.variables else "changed"
     spec = structs.replace(spec, entry=entry, params=shown, exact_params=exact, variables=inherits)
-    spec = structs.replace(spec, import_folders=chosen.import_folders)
+    spec = structs.replace(spec, import_folders=built.import_folders, directory=built.project.names)
     if "PYTHONPATH" in variables:
         environment = structs.replace(environment, variables=variables | first_build.python_path(variables))
-    imports = outside_imports(chosen, built.seen)
+    imports = _outside_imports(chosen, built)
     if python:  # machines report only the packages of their own Ebbtide; workers compare these
         used = packages.providing({*imports, "numpy"}, python.folders)
         spec = structs.replace(spec, python=structs.replace(python, packages=used))
@@ -202,6 +202,14 @@ def prepare(
         spec, b"", config.from_job, config.keep_iterating, environment=environment, after=config.after
     )
     return with_files(submission, chosen, built.inputs)
+
+
+def _outside_imports(chosen: Plan, built: first_build.BuildReport) -> set[str]:
+    """The top-level modules that the job imports, in its build or later, and that are not shipped with it."""
+    sources = {path for path in chosen.files if path.suffix == ".py"}
+    _, named = follow_imports(built.project.file.read_text("utf-8-sig", "replace"), sources)
+    tops = {built.project.root, built.project.file.parent, *built.project.import_folders.values()}
+    return {*built.installed, *named.difference(path.stem for path in chosen.files if path.parent in tops)}
 
 
 def _prepare_program(

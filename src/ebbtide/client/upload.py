@@ -21,7 +21,7 @@ from ebbtide.client.own_output import output_files
 from ebbtide.client.transport import Transport
 from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.loading import shipping
-from ebbtide.job.loading.project import Plan
+from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.job.numerics import describe_dtype
 from ebbtide.job.tiles import Box, slabs, whole
 from ebbtide.job.values import checksum
@@ -32,7 +32,6 @@ from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, StoredInput
 from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter, Span
 
 INLINE_BYTES = CHUNK_BYTES  # files that come to no more than this go inside the submission
-_MOST_BYTES_IN_0_2 = 64 << 20
 
 
 class LargeFiles(Struct, frozen=True):
@@ -117,25 +116,6 @@ def uploaded(transport: Transport, submission: api.Submission, key: str) -> Iter
         raise
 
 
-def as_packed_by_0_2(submission: api.Submission) -> api.Submission | None:
-    """The submission as release 0.2.0 sent it, whose bundles have other bytes. None if it could not have sent it."""
-    large = submission.large if isinstance(submission, LargeSubmission) else LargeFiles(None, ())
-    is_too_large = large.files and large.files.size > _MOST_BYTES_IN_0_2
-    if large.inputs or is_too_large or submission.from_job or submission.after or submission.after_as_given:
-        return None
-    source, code = io.BytesIO(submission.code), io.BytesIO()
-    if large.files:
-        shipping.write(large.files, source)
-    try:
-        with zipfile.ZipFile(source) as new, zipfile.ZipFile(code, "w") as old:
-            for name in new.namelist():
-                old.writestr(zipfile.ZipInfo(name), new.read(name), zipfile.ZIP_DEFLATED)
-    except zipfile.BadZipFile:
-        return None
-    older = api.Submission(submission.spec, code.getvalue(), environment=submission.environment)
-    return older if code.tell() <= api.MAX_CODE_BYTES else None
-
-
 def as_packed_without_real_paths(submission: api.Submission, scratch: Path) -> api.Submission | None:
     """A program as it was sent before bundles had real paths. None if it has a secret, or a link that leads out."""
     if not ((program := submission.spec.program) and program.start):
@@ -143,7 +123,7 @@ def as_packed_without_real_paths(submission: api.Submission, scratch: Path) -> a
     if not (files := submission.large.files if isinstance(submission, LargeSubmission) else None):
         shipping.unpack(submission.code, scratch)
         added = {name: scratch / name for name in [program.stdin] if name}
-        files = Plan(scratch, scratch, "", sorted(scratch.rglob("*")), 0, added=added, keeps_times=True)
+        files = Plan(scratch, scratch, sorted(scratch.rglob("*")), 0, added=added, keeps_times=True)
     home, top = files.root / program.start, os.path.realpath(files.root)
     own = [path for path in (*files.files, *files.links) if home in path.parents]
     ends = {one: files.root / os.path.realpath(one).removeprefix(top).lstrip("/") for one in own if one.is_symlink()}

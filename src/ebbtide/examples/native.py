@@ -13,8 +13,6 @@ import numpy as np
 
 from ebbtide import Block, Grid, Job
 
-BUNDLE = ["libnative.so"]
-
 Exchange = CFUNCTYPE(None)
 Sum = CFUNCTYPE(c_double, c_double)
 Array = np.ctypeslib.ndpointer(np.float64, ndim=2, flags="C_CONTIGUOUS")

@@ -90,18 +90,6 @@ def stored_names(path: str, cwd: str, folder: Path, home: Path) -> list[str]:
     return [*portable_names(anchored(path, cwd, home), home), *portable_names(path, folder, _TOP)]
 
 
-def _names_through_links(path: str, home: Path) -> list[str]:
-    """The job may have resolved a link in its folder, or in the one above. A machine has no such link to resolve."""
-    names = []
-    for folder in (home, home.parent) if os.path.isabs(path) else ():
-        with suppress(OSError), os.scandir(folder) as entries:
-            targets = {entry.path: os.path.realpath(entry) for entry in entries if entry.is_symlink()}
-            for link, target in sorted(targets.items()):
-                if Path(path).is_relative_to(target):
-                    names.append(_HERE + os.path.relpath(link / Path(path).relative_to(target), home))
-    return names
-
-
 class LocalFiles:
     """Opens inputs on the user's computer, and notes in `opened` which they were.
 
@@ -121,7 +109,7 @@ class LocalFiles:
             raise JobError(f"there is no input file {' or '.join(dict.fromkeys(map(os.path.abspath, places)))}")
         with open_array(file, dataset) as array:
             shape, dtype = tuple(array.shape), array.dtype
-        names = portable_names(path, self._folders[0]) + _names_through_links(path, self._folders[0])
+        names = portable_names(path, self._folders[0])
         for name in names:
             if not (other := self._named.setdefault(name, file)).samefile(file):
                 raise JobError(f"the inputs {other} and {file} differ only by a link; give the real path of one")

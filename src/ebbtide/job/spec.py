@@ -63,7 +63,7 @@ class JobSpec(Struct, frozen=True):
     """What was submitted: the job's code, its arguments and how to size it."""
 
     name: str
-    entry: str  # "file.py:Class", inside the job's code bundle; empty for a program
+    entry: str  # "file.py:Class", within `directory`; empty for a program
     params: dict[str, Any]  # keyword arguments of the class, as JSON shows them
     blocks: int
     limits: Limits
@@ -79,6 +79,9 @@ class JobSpec(Struct, frozen=True):
     python: Interpreter | None = None  # for a Python job's ranks, in place of that of the machine's Ebbtide
     # Absolute folders on a Python job's import path from which modules were shipped, with their places in the bundle.
     import_folders: dict[str, str] = {}
+    # A Python job's `Program.directory`, real path first. `entry` and the places of `import_folders` start there. It is
+    # empty in older jobs, whose bundles are not whole folders by their real paths.
+    directory: list[str] = []
     folders: Folders | None = None  # by default one, which is read-only if the cluster has no shared folder
     unsaved: list[str] = []  # absolute paths or patterns that the job may change, with no rollback
 
@@ -86,6 +89,11 @@ class JobSpec(Struct, frozen=True):
     def code(self) -> str:
         """What the job runs, as its owner would type it."""
         return shlex.join(self.program.command) if self.program else self.entry
+
+    @property
+    def directory_names(self) -> list[str]:
+        """The user's absolute paths for the job's folder. For the ranks, they mean its copy."""
+        return self.program.directory if self.program else self.directory
 
     @property
     def part(self) -> str:

@@ -12,7 +12,7 @@ from itertools import count
 
 from msgspec import Struct
 
-from ebbtide.directory.shipped import SHIPPED_AT
+from ebbtide.directory.shipped import place_of
 from ebbtide.fabric import events
 from ebbtide.fabric.placement import Segment
 from ebbtide.fabric.port import Port
@@ -55,6 +55,7 @@ class Ports:
 
         self._loop = asyncio.get_running_loop()
         self.hooks, self._on_fabric = hooks, on_fabric
+        self._job_folder = bytes(place_of(settings.spec))
         self.fabric = Port(rank, settings.spec.blocks, saved.fabric)
         self._has_named_wait, self._emit = False, background.emit
         self._input = Input(partial(self._read_input, settings, rank), saved.input_offset, background)
@@ -82,7 +83,7 @@ class Ports:
     @property
     def stacks(self) -> bytes:
         """As Python's fault handler writes them, but with the job's files named from its own folder."""
-        return re.sub(rb'"[^"]*/%s/' % bytes(SHIPPED_AT), b'"', self._stacks)
+        return re.sub(rb'"[^"]*/%s/' % re.escape(self._job_folder), b'"', self._stacks)
 
     async def await_stacks(self) -> bytes:
         written = 0

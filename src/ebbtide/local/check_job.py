@@ -21,6 +21,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from ebbtide.directory.shipped import MIRRORED_AT
 from ebbtide.job import tiles, values
 from ebbtide.job.api import JobError
 from ebbtide.job.differences import (
@@ -33,12 +34,14 @@ from ebbtide.job.differences import (
     locate,
     report,
 )
-from ebbtide.job.loading import first_build, shipping
+from ebbtide.job.inputs import InputFile
+from ebbtide.job.loading import shipping
 from ebbtide.job.loading.program import split_target
 from ebbtide.job.outcome import Outcome, decode_outcome
 from ebbtide.job.output import Emitted
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.local import first_build
 from ebbtide.local.check import HOSTS
 from ebbtide.local.messages import Disturbance, Request, Summary
 from ebbtide.local.run import LocalRun, run_locally, visible_temporary
@@ -120,8 +123,8 @@ class Runs:
         return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
 
     def _new_folder(self) -> str:
-        folder = tempfile.mkdtemp(dir=self._shipped.parent)
-        return shutil.copytree(self._shipped, os.path.join(folder, "job"), symlinks=True)
+        first_build.copy_for_untraced(self._shipped, tree := Path(tempfile.mkdtemp(dir=self._shipped.parent), "job"))
+        return f"{tree / MIRRORED_AT}{self._spec.directory[0]}"
 
     @contextmanager
     def _ranks(self, folder: str, output: int = DEVNULL) -> Iterator[LocalRanks]:
@@ -218,7 +221,7 @@ class Runs:
 
     def compare_files(self, others: _Files, hint: str) -> tuple[Difference | None, str, list[str]]:
         """As `compare`. Also names the files that cannot be compared, such as a log with the time in it."""
-        if not (changed := self._written(self._plain_folder) - self._written(self._shipped) - others):
+        if not (changed := self._written(self._plain_folder) - self._written(self._new_folder()) - others):
             return None, hint, []
         # Blocks that each write one name race for it in a plain run, and keep their own versions in a moved one.
         versions = Counter(name for name, _ in others)
@@ -245,19 +248,20 @@ def check(
 
     Raises JobError if the job fails even in the plain run.
     """
-    chosen, built = first_build.build(target, include, params or {})
+    chosen, built = first_build.build(target, list(include), params or {})
     workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
     shown, exact = pack(params or {})
     limits = Limits(workers, 1, workers)
     spec = JobSpec(
         "check",
-        chosen.entry,
+        built.project.entry,
         shown,
         built.blocks,
         limits,
         "fixed",
         exact_params=exact,
-        import_folders=chosen.import_folders,
+        import_folders=built.import_folders,
+        directory=built.project.names,
     )
     with (
         tempfile.TemporaryDirectory(prefix="ebbtide-check-", dir=visible_temporary()) as scratch,
@@ -265,7 +269,8 @@ def check(
     ):
         shipping.write(chosen, archive)
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))
-        watch = Watch([str(chosen.file.parent), os.getcwd()], built.inputs)
+        inputs = [_outside_the_project(one, Path(scratch, f"input-{at}")) for at, one in enumerate(built.inputs)]
+        watch = Watch([str(built.project.file.parent), os.getcwd()], inputs)
         runs = Runs(spec, watch, shipped, progress or (lambda done: None))
         advice = runs.run_plainly(iterations)
         if built.state_only:
@@ -279,6 +284,16 @@ def check(
             if difference:
                 return report(built.blocks, runs.iterations, runs.stopped, difference, hint, advice)
         return _check_moves(runs, advice)
+
+
+def _outside_the_project(source: InputFile, place: Path) -> InputFile:
+    """For a traced rank, the input's own path would mean its placeholder in the copy."""
+    place = place.with_suffix(Path(source.path).suffix)
+    try:
+        place.hardlink_to(os.path.realpath(source.path))
+    except OSError:  # it lies on another file system
+        shutil.copyfile(source.path, place)
+    return replace(source, path=str(place))
 
 
 def _check_moves(runs: Runs, advice: list[str]) -> Report:

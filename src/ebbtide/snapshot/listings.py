@@ -42,7 +42,7 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
             with suppress(OSError):  # the machine lacks it
                 named = _read(tree, other, other) | named
             if not is_an_import:
-                missed_files.note_listing(tree, stand_in, path, map(os.fsdecode, named))
+                missed_files.note_listing(tree, stand_in, path, list(map(os.fsdecode, named)))
             named = {name: one for name, one in named.items() if not stand_in.is_removed(f"{path}/{os.fsdecode(name)}")}
         for place, entry in named.values():
             found[place] = found.get(place, b"") + entry

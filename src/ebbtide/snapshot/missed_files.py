@@ -5,7 +5,7 @@ rolled back with the rest, and the return reads the notes.
 """
 
 import os
-from collections.abc import Iterable
+from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -54,8 +54,10 @@ def is_an_import(tree: Tree, stand_in: StandIn, pid: int, folder: str, flags: in
     return "python" in os.path.basename(tree.view.read_proc_link(f"/proc/{pid}/exe")) and any(Path(folder).glob("*.py"))
 
 
-def note_listing(tree: Tree, stand_in: StandIn, folder: str, names: Iterable[str]) -> None:
+def note_listing(tree: Tree, stand_in: StandIn, folder: str, names: Collection[str]) -> None:
     """For a folder above the shipped files. The note has its path, two slashes, and the names that the rank saw."""
+    if is_within(folder, stand_in.real_copy):
+        stand_in.reached.update(f"{folder.removeprefix(stand_in.real_copy)}/{name}" for name in {*names} - {".", ".."})
     if not os.path.lexists(stand_in.directory):
         text = os.fsencode(f"{folder.removeprefix(stand_in.real_copy)}//{'/'.join(sorted(names))}")
         _write(tree, stand_in, os.fsdecode(text[:_LONGEST_NOTE]))

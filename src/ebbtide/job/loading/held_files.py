@@ -9,8 +9,9 @@ from dataclasses import replace
 from pathlib import Path
 
 from ebbtide.job.api import JobError
-from ebbtide.job.loading.project import Plan
+from ebbtide.job.loading.project import Project
 from ebbtide.job.loading.shipping import version_of
+from ebbtide.job.loading.whole_folder import Plan
 
 MOST_HELD_BYTES = 256 << 20  # further files are not copied, so a change to one stops the array
 
@@ -28,7 +29,7 @@ class HeldFiles:
         if (key := repr(arguments)) not in self._plans:
             chosen = make(*arguments)
             grounds = {path: set(os.listdir(path)) for path in chosen.files if path.is_dir()} | chosen.links
-            sources = {path: version_of(path) for path in chosen.files if chosen.entry and path.suffix == ".py"}
+            sources = {path: version_of(path) for path in chosen.files if make is Project.plan and path.suffix == ".py"}
             for path, ground in (grounds | sources).items():
                 if self._grounds.setdefault(path, ground) != ground:
                     raise JobError(f"{path} changed while the array was being submitted")
