@@ -27,7 +27,7 @@ from ebbtide.client import Client, ClientError, RefusedError, UnreachableError
 from ebbtide.protocol import api
 
 if TYPE_CHECKING:
-    from ebbtide.job.loading.project import Plan
+    from ebbtide.job.loading.whole_folder import Plan
 
 INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
 LOOK_EVERY_S = 0.5  # at whether the output can still be written

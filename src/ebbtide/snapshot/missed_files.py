@@ -71,4 +71,4 @@ def _write(tree: Tree, stand_in: StandIn, text: str) -> None:
 def _make_link(tree: Tree, link: str, text: str) -> None:
     with suppress(OSError):
         if not os.path.lexists(link):
-            tree.act(Create(link), partial(os.symlink, text, link))
+            tree.act(Create(link), partial(os.symlink, text))
