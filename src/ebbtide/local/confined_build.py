@@ -74,7 +74,7 @@ def build_in(tree: Path, mode: Mode, order: Order) -> Outcome:
     request = Request(inside, folder, project.entry, order.import_folders, order.params, order.optional)
     replies = list[Built | JobError]()
     (server := threading.Thread(target=_serve, args=(ours, request, inputs, replies), daemon=True)).start()
-    ending = asyncio.run(_run(setup, Command([order.python, "-P", "-m", first_build.__name__], environment, folder)))
+    ending = asyncio.run(_run(setup, Command([order.python, *first_build.ARGUMENTS], environment, folder)))
     theirs.close()
     server.join()
     match replies:

@@ -1,4 +1,4 @@
-"""`python -m ebbtide.rank.first_build`: the rank in which a job is built once at submission, and which runs no hook.
+"""The rank in which a job is built once at submission, and which runs no hook.
 
 `local/confined_build.py` starts it, sends it a `Request`, and opens the job's inputs for it.
 """
@@ -21,6 +21,8 @@ from ebbtide.job.process.position import Position, tracker
 from ebbtide.job.tiles import Box
 
 CHANNEL_FD, CRASH_RECORD_FD = 3, 4
+# Python's arguments. Under `-m`, the classes below would belong to `__main__`, which the job's own file replaces.
+ARGUMENTS = "-P", "-c", f"from {__name__} import main; main()"
 
 
 class Request(NamedTuple):
@@ -96,9 +98,3 @@ def main() -> NoReturn:
     with inputs.lock:
         channel.send(outcome)
         exit_at_once(0)  # without waiting for the job's threads
-
-
-if __name__ == "__main__":
-    from ebbtide.rank import first_build  # whose classes can be pickled, unlike those of this `__main__`
-
-    first_build.main()
