@@ -58,6 +58,12 @@ def _intervals(files: list[list[Event]], hosts: dict[str, str]) -> Iterator[Inte
                 ends, begins = ["drain"], {("part", task): "uploading"}
             case "part":
                 ends = [("part", line["seat"])]
+            case "storing_ranks":
+                begins = {("ranks", line["iteration"], line["owner"]): "uploading"}
+            case "ranks_stored":
+                ends = [("ranks", line["iteration"], line["owner"])]
+            case "gave_up_save":
+                ends = [key for key in under_way if key[:2] == ("ranks", line["iteration"])]
             case "hold":
                 begins = {"drain": f"draining for a {line['purpose']}"}
             case "hold_refused" | "resumed":

@@ -38,20 +38,25 @@ def test_a_job_that_moves_at_once_takes_no_extra_checkpoint():
 
 @pytest.mark.parametrize("inline_bytes", [0, 3000], ids=["output is stored", "output is handed over"])
 @pytest.mark.parametrize(("keep", "move_coordinator"), [(1, False), (1, True), (3, True)])
+@pytest.mark.parametrize("slow", ["upload_s", "files_s"])
 def test_an_upload_that_outlasts_the_notice_costs_no_rollback_and_no_output(
-    monkeypatch, inline_bytes, keep, move_coordinator
+    monkeypatch, inline_bytes, keep, move_coordinator, slow
 ):
     monkeypatch.setattr(checkpointer, "INLINE_BYTES", inline_bytes)
     stage = Stage(Ring(iterations=200, padding=1000), 3)
     stage.run_to(3)
     before = {stage.report.task, *stage.report.members}
-    for task in stage.report.members[1:]:  # the other's part is stored in time
-        stage.tasks[task].upload_s = 2 * NOTICE_S
+    slowed = stage.report.members[1:]
+    for task in slowed:  # the other's part is stored in time
+        setattr(stage.tasks[task], slow, 2 * NOTICE_S)
     assert stage.run(until=lambda: stage.notes("part"))
     stage.resize(3, keep, move_coordinator)
     ending = sorted(before - {stage.assignment.coordinator, *stage.assignment.workers})
     give_notice(stage, ending)
     stage.run(NOTICE_S)
-    assert len(stage.notes("gave_up_save")) == 1 and not any(stage.tasks[task].alive for task in ending)
+    assert not any(stage.tasks[task].alive for task in ending)
     stage.finish_right()
-    assert stage.term == 1
+    # Only files that are slow to leave a worker cost the checkpoint.
+    is_lost = slow == "files_s" and not {*ending}.isdisjoint(slowed)
+    assert (len(stage.notes("gave_up_save")), stage.term) == (is_lost, 1)
+    assert is_lost or stage.saves[0].iteration == stage.notes("copied")[0]["iteration"]

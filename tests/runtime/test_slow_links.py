@@ -21,7 +21,7 @@ def priorities(actions):
 def test_an_upload_is_told_each_change_of_priority_once():
     checkpointer = Checkpointer(1, 1.0)
     assert not checkpointer.pace_upload(0, False, False, False, LARGE)
-    checkpointer.begin(0, 5, [1, 2], b"", stopped=False)
+    checkpointer.begin_ending(0, 5, [1, 2], b"", final=False)
     assert not checkpointer.pace_upload(0, False, False, False, 1 << 20)
     assert priorities(checkpointer.pace_upload(0, False, False, False, LARGE)) == [([1, 2], "background")]
     assert not checkpointer.pace_upload(1, False, False, False, LARGE)
@@ -32,7 +32,7 @@ def test_an_upload_is_told_each_change_of_priority_once():
 
 def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
     checkpointer = Checkpointer(1, 1.0)
-    checkpointer.begin(100, 5, [1], b"", stopped=False)
+    checkpointer.begin_ending(100, 5, [1], b"", final=False)
     checkpointer.pace_upload(105, False, True, False, LARGE)
     checkpointer.pace_upload(165, False, False, False, LARGE)
     checkpointer.committed(170, CheckpointRef(5, 1, "key", "checksum"), None)
@@ -41,7 +41,7 @@ def test_time_spent_crawling_does_not_put_off_the_next_checkpoint():
 
 def test_an_upload_that_holds_a_leaver_does_not_crawl_through_a_long_move():
     checkpointer = Checkpointer(1, 1.0)
-    checkpointer.begin(100, 5, [1], b"", stopped=False)
+    checkpointer.begin_ending(100, 5, [1], b"", final=False)
     told = {now: priorities(checkpointer.pace_upload(now, False, True, True, LARGE)) for now in range(100, 200)}
     assert {now: message for now, message in told.items() if message} == {
         100: [([1], "minimal")],

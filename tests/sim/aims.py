@@ -108,7 +108,7 @@ _NOTES = {
     "hold_refused": "hold: calling it off",
     "offer": "checkpoint: offering",
     "copy_made": "copy: made",
-    "saving_copy": "copy: saving it",
+    "storing_ranks": "copy: saving it",
     "restoring": "checkpoint: restoring",
 }
 _ACTIONS = {

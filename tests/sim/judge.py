@@ -51,6 +51,7 @@ class Task:
     blocks: list[int] = field(default_factory=list)
     unacknowledged: set[tuple[int, int]] = field(default_factory=set)
     unsaved: set[int] = field(default_factory=set)
+    uploads: set[tuple[int, int]] = field(default_factory=set)  # the iteration, and the worker that captured the ranks
 
 
 @dataclass
@@ -62,6 +63,7 @@ class Attempt:
     preparing: list[int] = field(default_factory=list)
     iterated_at: float = 0.0
     in_last_round: bool = False
+    given_up: set[int] = field(default_factory=set)  # the iterations of such saves
 
 
 @dataclass
@@ -313,8 +315,14 @@ class Judge:
                 task.unsaved.add(iteration)
                 spec = self.world.client.jobs[order.job]
                 attempt.in_last_round = event == "finishing" if spec.program else iteration == spec.params["iterations"]
-            case "saving_copy":
-                task.unsaved.add(iteration)
+            case "storing_ranks":
+                task.uploads.add((iteration, facts["owner"]))
+            case "ranks_taken" | "ranks_stored":
+                for number, other in job.tasks.items():
+                    if other.term == order.term and number != facts.get("seat"):
+                        other.uploads.discard((iteration, facts["owner"]))
+            case "gave_up_save":
+                attempt.given_up.add(iteration)
             case "part":
                 job.tasks[facts["seat"]].unsaved.remove(iteration)
             case "started":
@@ -455,7 +463,8 @@ class Judge:
             task.until = now
             if task.term == record.term and record.state not in ENDED:
                 named = number in next(reversed(job.attempts[task.term].epochs.values()), ())
-                needed = named or task.blocks or task.unacknowledged or task.unsaved or task.in_charge
+                uploads = {iteration for iteration, _ in task.uploads} - job.attempts[task.term].given_up
+                needed = named or task.blocks or task.unacknowledged or task.unsaved or uploads or task.in_charge
                 demand(not needed, "task %d is freed too soon: %s", number, task)
         job.held, job.claim = list(new.seats), new.claim
         job.assigned = (

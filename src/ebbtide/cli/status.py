@@ -190,6 +190,7 @@ def _print_status(job: api.JobStatus) -> None:
                 f"{job.iteration} done, {job.saved or 0} saved" + f", {job.copied} copied" * bool(job.copied),
             ),
             ("Saving", f"delayed: {job.save_trouble}" if job.save_trouble else slowed),
+            ("Fast copies", job.copy_trouble and f"none, so a crash may lose all unsaved work: {job.copy_trouble}"),
             ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
             ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
             ("Changes", f"{job.resizes} (resizes and moves), {output.count(job.rollbacks, 'rollback')}"),

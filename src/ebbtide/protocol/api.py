@@ -272,6 +272,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     is_store_full: bool = False  # that is the `save_trouble`
     copied: int | None = None  # the iteration of its fast copy, to which a crash would take it back
     copy_s: float | None = None  # how long that copy took to make, in the background
+    copy_trouble: str | None = None  # why it gets no fast copy, though it needs one
     edit: EditStatus | None = None  # the newest
 
 

@@ -136,6 +136,8 @@ def put_if_room(blobs: Blobs, key: str, parts: Sequence[Buffer]) -> Span:
     space = blobs.space() if size > 4 * CHUNK_BYTES else None
     if space and space.writable_bytes is not None and size > space.writable_bytes:
         raise StoreFullError(f"it has no room for {size >> 20} MiB")
+    if size > 2 * CHUNK_BYTES and (key_for := getattr(blobs, "key_for", None)):  # see progress.py
+        key = key_for(key, parts)
     return put_chunked(blobs, key, parts)
 
 

@@ -79,7 +79,7 @@ MUTANTS = [
         "save-overwritten",
         "No capture overwrites ranks that are still being stored",
         STORIES + "a_slow_save_publishes_nothing_of_the_copies_that_overtook_it",
-        (WORKER, "spares_last=self._saves_from_buffers", "spares_last=False"),
+        (WORKER, "spares_last=self._uploads.uses_buffers", "spares_last=False"),
     ),
     mutant(
         "damage-inherited",
@@ -121,6 +121,6 @@ MUTANTS = [
         "end-awaits-save",
         "A job's end does not wait for a copy that is being saved",
         STORIES + "the_end_does_not_wait_for_a_copy_that_is_being_saved",
-        (COORDINATOR, "checkpointer.give_up(attempt.rounds.iteration, only_saving_of_copy=True)", "[]"),
+        (COORDINATOR, "if checkpointer.copies.is_wanted:", "if False:"),
     ),
 ]

@@ -137,7 +137,7 @@ MUTANTS = [
     ),
     mutant(
         "succession-mid-save",
-        "It does not hand over in the middle of a checkpoint",
+        "It does not hand over while it stores a manifest",
         "tests/runtime/test_handoff.py::test_a_coordinator_does_not_hand_over_while_a_checkpoint_is_being_stored",
         (RECONFIGURATION, "and may_succeed and not self.unacknowledged:", "and not self.unacknowledged:"),
     ),

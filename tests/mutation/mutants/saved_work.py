@@ -89,7 +89,7 @@ MUTANTS = [
         "suspension-loses-files",
         "Each checkpoint holds the job's files",
         "tests/data/test_files_in_checkpoints.py::test_a_job_that_starts_from_another_has_its_files",
-        ("runtime/coordinator/checkpointer.py", "        save.trees += part.trees\n", ""),
+        ("runtime/coordinator/saves.py", "        self.trees += part.trees\n", ""),
     ),
     mutant(
         "damage-drops-output",

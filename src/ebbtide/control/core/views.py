@@ -43,6 +43,7 @@ def shown_to(core: Controller, caller: Caller, job: S) -> S:
     cut: dict[str, object] = {"reason": reason, "late": job.late and "late", "how_to_resume": None, "unsavable": None}
     if isinstance(job, api.JobStatus):
         cut |= {"spec": outline(job.spec), "error": None, "save_trouble": None, "request": None, "edit": None}
+        cut["copy_trouble"] = None
     return structs.replace(job, is_outline=True, **cut)
 
 
@@ -63,6 +64,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         is_store_full=job.attempt.is_store_full,
         copied=job.work.copy.ref.iteration if job.work.copy else None,
         copy_s=job.work.copy.took_s if job.work.copy else None,
+        copy_trouble=job.attempt.copy_trouble,
         request=request and scale_status(job, request),
         edit=edits.status(job, len(job.record.edits)) if job.record.edits else None,
         shadow_s=job.record.shadow_s,

@@ -21,8 +21,9 @@ messages are in `protocol/peer.py`, and the worker's side is in `worker/moves.py
        waves.py decides how many blocks move at each boundary. From here on, losing a participant ends the attempt.
     6. Migrate. At the boundary each old owner sends a rank's image to the new owner, who acknowledges it. The old
        owner reports `Cleared` once all its blocks are acknowledged.
-    7. Release. `Attempt.needed` keeps a departing worker until it is cleared and its part of any checkpoint is
-       stored. Then the next report (reporting.py) omits it from `holding`, which alone lets the controller end it.
+    7. Release. `Attempt.needed` keeps a departing worker until it is cleared and its output is stored. Ranks that
+       it has yet to store go to a worker that stays. Then the next report (reporting.py) omits it from `holding`,
+       which alone lets the controller end it.
 If the assignment names another coordinator, that one takes over at a later boundary (succession.py).
 
 The other modules
@@ -30,6 +31,7 @@ The other modules
     failures.py      when the attempt cannot go on, and who is to blame
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
+    saves.py         which workers still owe what to a save or a fast copy
     copies.py        whether to make fast copies, how often, and on which machines
     rescue.py        saves the newest copy of a job that has failed, or has crashed while it was being suspended
     holds.py         drains and captures the ranks, before a wave or a checkpoint is announced

@@ -11,6 +11,7 @@ from ebbtide.runtime.coordinator.fences import Fences
 from ebbtide.runtime.coordinator.holds import Holds
 from ebbtide.runtime.coordinator.limit import Limit
 from ebbtide.runtime.coordinator.meter import Meter
+from ebbtide.runtime.coordinator.notices import Notices
 from ebbtide.runtime.coordinator.program import ProgramRun
 from ebbtide.runtime.coordinator.reconfiguration import Reconfiguration
 from ebbtide.runtime.coordinator.rounds import Rounds
@@ -53,11 +54,16 @@ class Attempt:
         self.meter = Meter(spec, speed)
         self.claim = JobClaim(speed, now)
         self.limit = Limit()
+        self.notices = Notices()
 
     @property
     def live(self) -> bool:
         """Whether this coordinator is in charge of an attempt that can go on."""
         return self.phase not in ("waiting", "succeeded") and not (self.broken or self.failed)
+
+    @property
+    def has_named_successor(self) -> bool:
+        return self.reconfig.layout.epoch.coordinator != self.order.task
 
     @property
     def held_at(self) -> int | None:

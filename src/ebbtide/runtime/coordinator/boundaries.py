@@ -8,7 +8,7 @@ on if the suspension is called off, or if the controller goes away.
 
 Finishing takes two checkpoints. The first saves the final states. Only then does the job's `result` run, and the second
 adds what it returned. An attempt that is restored from the first goes straight to the result. A program has only
-the second, which holds its files and output. Neither waits for the saving of a fast copy, which is given up.
+the second, which holds its files and output. In a job with fast copies, neither waits for the ranks of an earlier save.
 """
 
 from ebbtide.base.trouble import Kind
@@ -18,7 +18,6 @@ from ebbtide.runtime.actions import Send
 from ebbtide.runtime.coordinator.attempt import Attempt
 from ebbtide.runtime.coordinator.handoff import Wave
 from ebbtide.runtime.coordinator.holds import Hold, Purpose, Stage
-from ebbtide.runtime.coordinator.notices import Notices
 from ebbtide.runtime.coordinator.rounds import Round
 
 PROBED_S = 3.5  # by this age of a quiet round, the probes have shown whether every rank waits in MPI
@@ -29,7 +28,6 @@ class Boundaries:
     """Sends each `Go`, and plans and uses the holds that come before some of them."""
 
     def __init__(self, attempt: Attempt) -> None:
-        self.notices = Notices()
         self._attempt, self._task, self._out = attempt, attempt.order.task, attempt.out
         self._rounds, self._reconfig, self._checkpointer = attempt.rounds, attempt.reconfig, attempt.checkpointer
         self._holds, self._meter, self._limit = attempt.holds, attempt.meter, attempt.limit
@@ -103,28 +101,32 @@ class Boundaries:
             if (hold := self._capture_final_states(now)).stage is not Stage.CAPTURED:
                 return
             if hold.images:
-                self._save_captured(now, hold, stopped=True)
+                self._save_final_states(now, hold)
                 self._holds.release(now, layout)
                 return
-        save = checkpointer.begin(now, iteration, layout.members, self._meter.model.snapshot(), True, final=True)
+        save = checkpointer.begin_ending(now, iteration, layout.members, self._meter.model.snapshot(), final=True)
         self._rounds.open(iteration, Round(layout, final=True))
         self._out.append(Send(layout.members, peer.Finish(iteration, save)))
         self._holds.release(now, layout)
 
-    def give_up_late_checkpoint(self, now: float) -> None:
-        """Gives up the checkpoint in progress, if that alone ties the job to a machine which is about to end."""
-        ending, reconfig = self.notices.ending_soon(now), self._reconfig
-        if not ending or not ending.isdisjoint(reconfig.layout.members):
-            return
-        awaits_succession = self._task in ending and reconfig.handoff and reconfig.handoff.coordinator != self._task
-        if awaits_succession or ending & self._checkpointer.unstored:
-            self._out += self._checkpointer.give_up(before=self._rounds.iteration)
+    def review_save(self, now: float) -> None:
+        """Lets no save tie the job to a worker or a coordinator that is to go."""
+        attempt, reconfig, checkpointer = self._attempt, self._reconfig, self._checkpointer
+        staying = {*reconfig.layout.members, *reconfig.committed_tasks(), *self._rounds.workers()}
+        owners = reconfig.layout.epoch.owners
+        self._out += checkpointer.review_uploads(now, staying, reconfig.gone.keys(), owners, reconfig.places)
+        # Output and files cannot be passed on, and ranks may be slow to arrive at their heir.
+        leavers = (checkpointer.unstored | checkpointer.uploaders) - staying
+        if leavers and (ending := attempt.notices.ending_soon(now)):
+            is_the_best_hope = not ending.isdisjoint(reconfig.layout.members)
+            if reconfig.awaits_succession or (ending & leavers and not is_the_best_hope):
+                self._out += checkpointer.give_up(before=self._rounds.iteration)
 
     def pace_upload(self, now: float) -> None:
         attempt, reconfig, checkpointer = self._attempt, self._reconfig, self._checkpointer
         moving, job_bytes = reconfig.needs_bandwidth, self._meter.sizes.sum()
         awaited = attempt.phase == "finishing" or bool(attempt.directive and attempt.directive.save_now)
-        awaited |= self.notices.covers([self._task, *checkpointer.unstored]) and not moving
+        awaited |= attempt.notices.covers([self._task, *checkpointer.unstored, *checkpointer.uploaders]) and not moving
         self._out += checkpointer.pace_upload(now, awaited, moving, reconfig.releases_tasks, job_bytes)
 
     def consider_rebalance(self, now: float) -> None:
@@ -142,7 +144,7 @@ class Boundaries:
         """Sends an iteration's `Go`, which fixes its epoch for good. Ranks have been captured for `wave`."""
         attempt, reconfig, checkpointer, old = self._attempt, self._reconfig, self._checkpointer, self._reconfig.layout
         was_held = self._holds.current is not None
-        may_succeed = (checkpointer.all_recorded or self._may_pass_on_offer(now)) and not was_held
+        may_succeed = reconfig.awaits_succession and self._may_succeed(now) and not was_held
         epoch = reconfig.next_epoch(iteration, wave, self._meter, may_succeed) if iteration > 0 else None
         layout = reconfig.layout
         if layout.epoch.coordinator == self._task:
@@ -152,15 +154,18 @@ class Boundaries:
         go = peer.Go(iteration, layout.epoch.number, epoch, save_soon=checkpointer.near(now), serving=serving)
         self._out.append(Send(tasks, attempt.claim.with_priority(go, now, self._meter.model, len(layout.members))))
 
-    def _may_pass_on_offer(self, now: float) -> bool:
+    def _may_succeed(self, now: float) -> bool:
         """With no controller to record the offer, a wait for that would keep this coordinator's machine on."""
-        return self._checkpointer.may_begin and self._attempt.is_controller_away(now)
+        unrecorded = self._checkpointer.unrecorded
+        may_pass_on_offer = unrecorded.offer is None or (unrecorded.has_room and self._attempt.is_controller_away(now))
+        return may_pass_on_offer and self._checkpointer.may_pass_on(self._reconfig.layout.members)
 
     def _plan_hold(self, now: float, iteration: int) -> None:
         """Plans to hold the ranks before `iteration`, if there is a reason. A checkpoint goes before a move."""
         holds, reconfig, is_suspending = self._holds, self._reconfig, self._attempt.is_suspending(now)
         # No save begins while a succession waits for the last to be recorded, or saves in a row would starve it.
-        names_successor = reconfig.awaits_succession and self._checkpointer.idle and not is_suspending
+        names_successor = reconfig.awaits_succession and not is_suspending
+        names_successor = names_successor and self._checkpointer.may_pass_on(reconfig.layout.members)
         if self._attempt.program.abort:
             return
         if not names_successor:
@@ -199,7 +204,7 @@ class Boundaries:
         """Whether a notice of preemption calls for another checkpoint, or another copy."""
         tasks, pending = {self._task, *self._reconfig.layout.members}, self._reconfig.pending
         staying = {*pending.workers, pending.coordinator} if pending else tasks
-        return self.notices.calls_for_save(now, tasks, staying, last_at, takes_s)
+        return self._attempt.notices.calls_for_save(now, tasks, staying, last_at, takes_s)
 
     def _is_wanted(self, hold: Hold, is_suspending: bool) -> bool:
         """Whether the reason for which the hold was planned still stands."""
@@ -211,22 +216,23 @@ class Boundaries:
         return is_suspending or may_begin or (hold.stage is Stage.SAVING and self._limit.holds_job)
 
     def _use_capture(self, now: float, hold: Hold, is_suspending: bool) -> None:
-        """A job that makes fast copies goes straight to the store only if it is about to stop."""
+        """A job that is about to stop makes no fast copy."""
         checkpointer, layout = self._checkpointer, hold.layout
-        if checkpointer.idle and (is_suspending or self._limit.owes_checkpoint or not checkpointer.copies.is_on):
-            self._save_captured(now, hold)
-            return
-        hold.stage, saves = Stage.SAVING, self._is_checkpoint_due(now, hold.iteration)
+        keeps = not checkpointer.idle or (
+            checkpointer.copies.is_on and not (is_suspending or self._limit.owes_checkpoint)
+        )
+        hold.stage, saves = Stage.SAVING, not keeps or self._is_checkpoint_due(now, hold.iteration)
+        self._limit.owes_checkpoint &= not saves
         machines = {task: self._reconfig.places[task].machine for task in layout.members}
-        self._out += checkpointer.begin_copy(now, hold.iteration, layout, machines, self._meter.model.snapshot(), saves)
+        model = self._meter.model.snapshot()
+        self._out += checkpointer.begin(now, hold.iteration, layout.epoch, machines, model, keeps, saves)
 
-    def _save_captured(self, now: float, hold: Hold, stopped: bool = False) -> None:
-        checkpointer = self._checkpointer
-        hold.stage, self._limit.owes_checkpoint = Stage.SAVING, False
-        save = checkpointer.begin(now, hold.iteration, hold.layout.members, self._meter.model.snapshot(), stopped)
-        orders = checkpointer.share_out(save, hold.layout)
-        kind = peer.SaveFinalStates if stopped else peer.SaveStates
-        self._out += [Send([task], kind(hold.iteration, order)) for task, order in orders.items()]
+    def _save_final_states(self, now: float, hold: Hold) -> None:
+        checkpointer, layout, hold.stage = self._checkpointer, hold.layout, Stage.SAVING
+        self._limit.owes_checkpoint = False
+        save = checkpointer.begin_ending(now, hold.iteration, layout.members, self._meter.model.snapshot(), final=False)
+        orders = checkpointer.share_out(save, layout.epoch.owners)
+        self._out += [Send([task], peer.SaveFinalStates(hold.iteration, order)) for task, order in orders.items()]
 
     def _capture_final_states(self, now: float) -> Hold:
         """Ranks that cannot be saved whole still give their states. Those are stored only with the result, since a job

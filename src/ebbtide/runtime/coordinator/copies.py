@@ -6,15 +6,16 @@ controller has recorded it. Only then may the next begin, so keepers need room f
 """
 
 import math
-from collections import Counter, defaultdict, deque
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
 
 import numpy as np
 from numpy.typing import NDArray
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import CopyPlan, CopyRef, Directive
-from ebbtide.protocol.peer import HOLDERS, CopySchedule, KeepOrder
+from ebbtide.protocol.peer import HOLDERS, KeepOrder
 from ebbtide.store.manifest import KeptRank
 
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
@@ -31,24 +32,35 @@ def best_gap_s(cost_s: float, between_failures_s: float) -> float:
     return math.sqrt(2 * cost_s * between_failures_s)
 
 
+@dataclass
 class Copies:
     """The schedule of one attempt's copies, and the newest that it has offered. `Checkpointer` collects their parts."""
 
-    def __init__(self, speed: float) -> None:
-        self.plan = CopyPlan()
-        self.schedule = CopySchedule()
-        self._has_large_state = False
-        self.began_at = self._offer_began_at = -math.inf
-        self._speed = speed
-        self._saved_iteration = -1
-        self._lasted: frozenset[str] = frozenset()  # the lasting keepers when the last copy began
-        self._failures = 0  # copies in a row that too few keepers took
-        # The least of these counts. The first two copies must find fresh memory, which later ones reuse.
-        self._cpu_s, self._took_s = deque([0.0], 3), deque([0.0], 3)
+    speed: float = 1.0
+    plan: CopyPlan = field(default_factory=CopyPlan)
+    offered: CopyRef | None = None  # the newest that any report has named
+    is_store_slow: bool = False
+    began_at: float = -math.inf
+    _offer_began_at: float = -math.inf
+    _has_large_state: bool = False
+    _saved_iteration: int = -1
+    _lasted: frozenset[str] = frozenset()  # the lasting keepers when the last copy began
+    _failures: int = 0  # copies in a row that too few keepers took
+    _refusal: str = ""  # why, for the last of those
+    # The least of the last three counts. The first two copies must find fresh memory, which later ones reuse.
+    _cpu_s: tuple[float, ...] = (0.0,)
+    _took_s: tuple[float, ...] = (0.0,)
 
     @property
     def is_wanted(self) -> bool:
-        return self._has_large_state or self.schedule.is_store_slow
+        return self._has_large_state or self.is_store_slow
+
+    @property
+    def trouble(self) -> str | None:
+        """Why a job that needs copies gets none."""
+        if not self.is_wanted:
+            return None
+        return (self._refusal or None) if self.is_on else "no second machine is there to hold one"
 
     @property
     def is_on(self) -> bool:
@@ -56,7 +68,7 @@ class Copies:
 
     @property
     def offer(self) -> CopyRef | None:
-        offered = self.schedule.offered
+        offered = self.offered
         is_open = offered and offered != self.plan.recorded and offered.ref.iteration > self._saved_iteration
         return offered if is_open else None
 
@@ -75,13 +87,13 @@ class Copies:
 
     @property
     def least_gap_s(self) -> float:
-        return self.plan.every_s / self._speed
+        return self.plan.every_s / self.speed
 
     @property
     def gap_s(self) -> float:
-        longest_s = LOST_WORK_S / self._speed - self.took_s
+        longest_s = LOST_WORK_S / self.speed - self.took_s
         best_s = best_gap_s(self.cpu_s, self.plan.between_failures_s) if self.cpu_s else longest_s
-        affordable_s = self.cpu_s / (MOST_SHARE * min(self._speed, _MOST_SPEEDUP))
+        affordable_s = self.cpu_s / (MOST_SHARE * min(self.speed, _MOST_SPEEDUP))
         return max(min(best_s, longest_s), self.least_gap_s, affordable_s, self.took_s / NETWORK_SHARE)
 
     @property
@@ -111,39 +123,39 @@ class Copies:
     def follow(self, directive: Directive) -> None:
         self.plan, self._saved_iteration = directive.copies, directive.saved.iteration if directive.saved else -1
 
-    def inherit(self, schedule: CopySchedule, began_at: float) -> None:
-        self.schedule, self.began_at = schedule, began_at
-
     def judge_state(self, worker_bytes: float) -> None:
         self._has_large_state = worker_bytes >= LARGE_STATE_BYTES
 
     def judge_store(self, gap_s: float) -> None:
         """The store takes a checkpoint of this job once in `gap_s` at most."""
-        self.schedule.is_store_slow = gap_s > max(LOST_WORK_S, self.least_gap_s)
+        self.is_store_slow = gap_s > max(LOST_WORK_S, self.least_gap_s)
 
-    def orders(self, machines: Mapping[int, str], is_saved: bool, with_mapped: bool) -> dict[int, KeepOrder]:
-        """What to tell each worker, given its machine. With no keepers, the copy only leads to a save."""
-        plan, recorded = self.plan, self.plan.recorded
+    def begin(
+        self, now: float, machines: Mapping[int, str], keeps: bool, is_saved: bool, with_mapped: bool
+    ) -> dict[int, KeepOrder]:
+        """Returns what to tell each worker, given its machine. With no keepers, the step only leads to a save."""
+        plan, recorded, self.began_at = self.plan, self.plan.recorded, now
         stamp = (recorded.ref.term, recorded.ref.iteration) if recorded else None
         chosen, self._lasted = choose_keepers(machines, plan.lasting), plan.lasting
-        addresses = plan.keepers if self.may_keep else {}
+        addresses = plan.keepers if keeps and self.may_keep else {}
+        with_mapped &= bool(addresses)
         return {
             task: KeepOrder({one: addresses[one] for one in some if one in addresses}, stamp, is_saved, with_mapped)
             for task, some in chosen.items()
         }
 
-    def committed(self, ref: CheckpointRef, kept: Sequence[KeptRank], cpu_s: float, took_s: float) -> bool:
+    def committed(
+        self, ref: CheckpointRef, kept: Sequence[KeptRank], refusals: Mapping[str, str], cpu_s: float, took_s: float
+    ) -> bool:
         """Offers the copy, if it would outlast any one machine. Otherwise the recorded one is worth more."""
-        if not kept:
-            return False
         if any(len(rank.holders) < HOLDERS for rank in kept):
-            self._failures += 1
+            causes = (f"{machine} has refused the last, since {cause}" for machine, cause in refusals.items())
+            self._failures, self._refusal = self._failures + 1, min(causes, default="too few machines will last")
             return False
         holders = tuple(sorted({machine for rank in kept for machine in rank.holders}))
-        self.schedule.offered = CopyRef(ref, holders, took_s)
-        self._offer_began_at, self._failures = self.began_at, 0
-        self._cpu_s.append(cpu_s)
-        self._took_s.append(took_s)
+        self.offered = CopyRef(ref, holders, took_s)
+        self._offer_began_at, self._failures, self._refusal = self.began_at, 0, ""
+        self._cpu_s, self._took_s = (*self._cpu_s[-2:], cpu_s), (*self._took_s[-2:], took_s)
         return True
 
     def sources(self, machine: str, kept: Sequence[KeptRank]) -> dict[str, str]:

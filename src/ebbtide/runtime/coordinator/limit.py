@@ -5,19 +5,20 @@ lease, so the job stops renewing leases that long before it will have saved.
 """
 
 import math
+from dataclasses import dataclass
 
 from ebbtide.protocol.control import ABANDONED_S
 
 SAVE_S = 20.0  # allowed for the last checkpoint, besides its iterations and twice the time that the one before took
 
 
+@dataclass
 class Limit:
     """How near the job is to its limit. A controller that is heard enforces the limit itself."""
 
-    def __init__(self) -> None:
-        self.owes_checkpoint = False  # of the work up to the limit
-        self.renews_leases = True
-        self._left_s = math.inf
+    owes_checkpoint: bool = False  # of the work up to the limit
+    renews_leases: bool = True
+    _left_s: float = math.inf
 
     @property
     def holds_job(self) -> bool:

@@ -4,11 +4,11 @@ The machine's agent tells the coordinator directly, so this works with no contro
 the controller's business. Here are the two things that only the coordinator can do:
 
 - A job that is still on the machine saves, early in the notice and again near its end.
-- A job that has left, but for a checkpoint that is still being stored, gives that checkpoint up in time.
+- A job that only a save still ties to the machine, since the store has yet to take its files, gives that up in time.
 """
 
 from collections.abc import Iterable, Set
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 FIRST_SAVE_WITHIN_S = 5.0  # a move to free cores has begun by then, and a save would compete with it
 # Each is a share of the notice, which is two minutes on EC2.
@@ -17,7 +17,7 @@ MOVE_TRUSTED_UNTIL = 0.5  # a move that is still under way after this may not en
 LAST_PART = 0.25  # leaves time for a change of coordinator, which takes about three iterations
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Notice:
     heard_at: float
     length_s: float
@@ -26,11 +26,11 @@ class _Notice:
         return self.heard_at + share * self.length_s
 
 
+@dataclass
 class Notices:
     """The tasks whose machines are about to end, and when."""
 
-    def __init__(self) -> None:
-        self._by_task: dict[int, _Notice] = {}
+    _by_task: dict[int, _Notice] = field(default_factory=dict)
 
     def add(self, now: float, tasks: Iterable[int], left_s: float) -> None:
         """Agents repeat a notice until their machine ends. A second notice counts if it ends far sooner."""

@@ -2,13 +2,23 @@
 
 The successor first gets a `Prepare`, and connects to every worker. An epoch then names it. Once all earlier iterations
 are done, the old coordinator sends its state in a `Succeed`, and from then on only forwards what still reaches it.
+
+The parts that decide about saves and copies are sent whole, with any save that is under way, so none of their fields
+can be forgotten. Those whose names end in `_at` are times, which the successor moves to its own machine's clock.
 """
 
-from dataclasses import astuple
+from dataclasses import astuple, is_dataclass
+
+import msgspec
 
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Connect, Note, Send
 from ebbtide.runtime.coordinator.attempt import Attempt
+from ebbtide.runtime.coordinator.checkpointer import Checkpointer
+from ebbtide.runtime.coordinator.limit import Limit
+from ebbtide.runtime.coordinator.notices import Notices
+
+_Saving = tuple[Checkpointer, Notices, Limit]
 
 
 class Succession:
@@ -18,6 +28,10 @@ class Succession:
         self._attempt, self._out = attempt, attempt.out
         self._connecting: tuple[int, int, set[int]] | None = None  # who asked, the handoff, and unopened links
         self._early: list[tuple[int, peer.PeerMessage]] = []
+
+    @property
+    def _saving(self) -> _Saving:
+        return self._attempt.checkpointer, self._attempt.notices, self._attempt.limit
 
     def receive(self, sender: int, message: peer.PeerMessage) -> None:
         """Takes a message that has come before this coordinator is in charge."""
@@ -48,19 +62,16 @@ class Succession:
             changes=list(reconfig.changes),
             running_s=running_s,
             model=attempt.meter.model.snapshot(),
-            base=attempt.checkpointer.base,
-            save_in_s=attempt.checkpointer.due_at - now,
+            saving=msgspec.msgpack.encode(self._saving),
+            sent_at=now,
             bandwidth=astuple(reconfig.bandwidth),
             eligible_s=attempt.claim.eligible_s(now),
             placement=attempt.holds.placement_number,
             fence=attempt.fences.number,
             first_makers=attempt.first_makers,
-            unpublished=attempt.checkpointer.unpublished,
-            copies=attempt.checkpointer.copies.schedule,
-            copied_ago_s=now - attempt.checkpointer.copies.began_at,
+            unsavable=attempt.holds.unsavable,
             edits_sent=attempt.edits.sent,
             edits_unrecorded=attempt.edits.unrecorded,
-            unrecorded=(attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest),
             directive=attempt.directive,
         )
         self._out.append(Note("succeeded", {"by": state.epoch.coordinator, "iteration": state.epoch.first}))
@@ -71,9 +82,11 @@ class Succession:
         attempt = self._attempt
         attempt.predecessor = predecessor
         attempt.reconfig.inherit(predecessor, state)
-        attempt.checkpointer.inherit(state.base, now + state.save_in_s, state.unpublished)
-        attempt.checkpointer.copies.inherit(state.copies, now - state.copied_ago_s)
-        attempt.checkpointer.unrecorded.offer, attempt.checkpointer.unrecorded.newest = state.unrecorded
+        for own, inherited in zip(self._saving, msgspec.msgpack.decode(state.saving, type=_Saving), strict=True):
+            _move_times(inherited, now - state.sent_at)
+            vars(own).update(vars(inherited))
+        attempt.checkpointer.unrecorded.markers_in_flight = 0  # the predecessor hears of those
+        attempt.holds.unsavable = state.unsavable
         attempt.edits.sent, attempt.edits.unrecorded = state.edits_sent, state.edits_unrecorded
         attempt.meter.restore(state.model)
         attempt.claim.restore(now + state.eligible_s)
@@ -81,3 +94,13 @@ class Succession:
         attempt.first_makers = dict(state.first_makers)
         early, self._early = self._early, []
         return early
+
+
+def _move_times(state: object, by_s: float) -> None:
+    if isinstance(state, dict):
+        for value in state.values():
+            _move_times(value, by_s)
+    elif is_dataclass(state):
+        fields = vars(state)
+        fields.update({name: value + by_s for name, value in fields.items() if name.endswith("_at")})
+        _move_times(fields, by_s)

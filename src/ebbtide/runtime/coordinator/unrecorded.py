@@ -10,6 +10,8 @@ Both get a marker in the checkpoint store, where a controller looks if the coord
 explains why the controller never adopts a checkpoint that is being deleted.
 """
 
+from dataclasses import dataclass
+
 from msgspec import structs
 
 from ebbtide.job.spec import CheckpointRef
@@ -18,20 +20,20 @@ from ebbtide.runtime.actions import WriteMarker
 MARKER_AFTER_TICKS = 2  # a running controller records an offer sooner than this, and then no marker is needed
 
 
+@dataclass
 class Unrecorded:
     """Decides which checkpoint is offered to the controller, which get markers, and which are deleted."""
 
-    def __init__(self) -> None:
-        self.offer: CheckpointRef | None = None
-        self.newest: CheckpointRef | None = None
-        self._ticks = 0  # for which the offer has waited
-        self._markers_in_flight = 0
-        self._closed = False  # a controller has looked for this attempt's markers, so no checkpoint may be deleted
+    offer: CheckpointRef | None = None
+    newest: CheckpointRef | None = None
+    markers_in_flight: int = 0
+    _ticks: int = 0  # for which the offer has waited
+    _closed: bool = False  # a controller has looked for this attempt's markers, so no checkpoint may be deleted
 
     @property
     def has_room(self) -> bool:
         """Whether another periodic checkpoint can be made without the unrecorded ones piling up."""
-        return self.offer is None or not (self._closed or self._markers_in_flight)
+        return self.offer is None or not (self._closed or self.markers_in_flight)
 
     def add(self, ref: CheckpointRef, copy: CheckpointRef | None = None) -> list[WriteMarker]:
         """`copy` is the newest fast copy that was offered. A later attempt may have begun from it, with its files."""
@@ -58,7 +60,7 @@ class Unrecorded:
         return self._write_marker(self.offer, None)
 
     def marker_written(self, closed: bool) -> None:
-        self._markers_in_flight -= 1
+        self.markers_in_flight -= 1
         self._closed |= closed
 
     def recorded(self, saved: CheckpointRef | None) -> bool:
@@ -76,5 +78,5 @@ class Unrecorded:
     def _write_marker(
         self, ref: CheckpointRef, replaced: CheckpointRef | None, kept: CheckpointRef | None = None
     ) -> list[WriteMarker]:
-        self._markers_in_flight += 1
+        self.markers_in_flight += 1
         return [WriteMarker(ref, replaced, kept)]

@@ -8,14 +8,14 @@ from functools import partial
 import msgspec
 
 from ebbtide.base.trouble import Trouble
-from ebbtide.protocol.peer import BulkPort, Move, Payload, PeerMessage, Prefetch
+from ebbtide.protocol.peer import BulkPort, Payload, PayloadHead, PeerMessage
 from ebbtide.runtime.actions import SendPayload
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.mesh import PATIENCE_S, Mesh, target_name
 from ebbtide.transport.bulk import BulkListener, BulkSender
 from ebbtide.transport.sockets import join_address, split_address
 
-_decode_head = msgspec.msgpack.Decoder(tuple[int, Prefetch | Move]).decode
+_decode_head = msgspec.msgpack.Decoder(tuple[int, PayloadHead]).decode
 
 
 class BulkChannel:
