@@ -166,8 +166,9 @@ def test_a_job_files_module_is_the_one_beside_it(tmp_path, project):
 
 @pytest.mark.parametrize("by_class", [False, True])
 def test_a_packages_module_runs_after_its_package(tmp_path, project, monkeypatch, by_class, result_after_edits):
-    job = JOB.format("import sys\ndef value(): return sys.modules['some_package'].SETTING")
-    write(tmp_path, {"src/some_package/__init__.py": "SETTING = 42", "src/some_package/job.py": job})
+    value = f"sys.modules['some_package'].SETTING + int(open('{tmp_path}/src/two').read())"
+    job = JOB.format(f"import sys\ndef value(): return {value}")
+    write(tmp_path, {"src/some_package/__init__.py": "SETTING = 40", "src/some_package/job.py": job, "src/two": "2"})
     monkeypatch.syspath_prepend(tmp_path / "src")
     target = "some_package.job:Solver"
     if by_class:
