@@ -118,12 +118,12 @@ class Faults:
         self._excuse(agent.host, for_s)
 
     @fault(2)
-    def preempt(self):
-        if not (agent := self._pick(self._agents())):
+    def preempt(self, machine=None, notice_s=120):
+        if not (agent := self.world.cloud.agents[machine] if machine else self._pick(self._agents())):
             return False
-        agent.core.preempted(self.kernel.now, 120 / self.world.setup.speed)
+        agent.core.preempted(self.kernel.now, notice_s / self.world.setup.speed)
         self.world.tell(self, "preempted", {"machine": agent.host})
-        self.kernel.after(120 / self.world.setup.speed, self.crash_machine, agent.host)
+        self.kernel.after(notice_s / self.world.setup.speed, self.crash_machine, agent.host)
 
     @fault(2)
     def slow_machine(self):
