@@ -1,5 +1,7 @@
 # Fast copies: a second level of checkpoints
 
+Every save now [takes the two steps of a copy](saves-outlive-workers.md), and outlives its workers.
+
 ## The problem
 
 16,000 workers of 256 MiB are 4 TiB, and each of Garage's three nodes takes every byte. A prototype measured 107 to 150 MiB/s on five shared cores,

@@ -1,5 +1,7 @@
 # What a job does about a notice of preemption
 
+Uploads of ranks are now [passed on instead of given up](saves-outlive-workers.md).
+
 A notice drained its machine, and nothing more. Two trials on a running cluster showed what that missed.
 
 1. **A job that could not move did not save.** With checkpoints ten minutes apart, it got notice at iteration 200 and lost everything. That

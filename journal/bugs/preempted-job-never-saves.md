@@ -1,6 +1,6 @@
 # A job that is preempted often never saves
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), from what [the design](../spot-notices.md#an-upload-that-outlasts-the-notice) admits. It has been reproduced in the simulation.
 
@@ -10,6 +10,8 @@ Status: open
 
 **Tried.** Giving the upload up at once, or at half of the notice, so that the next begins sooner: the job still saved nothing in 750 s. Holding on until 95% of the notice saved nothing either, and cost three rollbacks.
 
-**Not built.** The part could be handed to a worker that stays. By reading, that helps only if the upload can go on where it stopped, since that worker may be the next to go. Fast copies cover the job meanwhile.
+**Fix.** A worker that leaves [passes its upload on](../saves-outlive-workers.md) to one that stays, with the list of the chunks that are stored. The job above now saves after little more than the 200 s of its upload.
 
-**Test.** `tests/known_issues/test_remainders.py`.
+**Cost.** The ranks cross the network once more, and the two chunks that were on their way are sent again. A machine that vanishes with no notice still ends the attempt, and the save with it.
+
+**Tests.** `tests/sim/test_slow_store.py`, `tests/runtime/test_passing_on.py` and `tests/store/test_progress.py`.

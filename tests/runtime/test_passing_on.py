@@ -34,17 +34,15 @@ def test_a_save_ends_in_its_usual_time_though_every_task_is_replaced_twice(kind,
 @pytest.mark.parametrize("moment", [peer.PassOnRanks, SendPayload])
 def test_a_worker_that_dies_with_only_an_upload_left_costs_that_save_and_no_rollback(moment):
     stage, first = in_a_slow_save()
-    (leaver, *_), newcomers = stage.members, stage.resize(3, keep=0)
-    is_of_the_save = lambda task, what: (
-        moment is not SendPayload
-        or (  # noqa: E731
-            task is leaver and isinstance(what.head, peer.UnstoredRanks)
-        )
-    )
-    assert not leaver.ranks.here.keys() & newcomers[0].ranks.here.keys()
+    leaver = stage.members[0]
+    stage.resize(3, keep=0)
+
+    def is_of_the_save(task, what):
+        return moment is not SendPayload or (task is leaver and isinstance(what.head, peer.UnstoredRanks))
+
     stage.before(moment, lambda _: leaver.kill(), is_of_the_save)
     stage.finish_right()
-    assert stage.term == 1 and stage.saves[0].iteration > first["iteration"]
+    assert stage.term == 1 and first["iteration"] < stage.saves[0].iteration < stage.job.iterations
 
 
 def test_an_heir_that_cannot_store_the_ranks_costs_only_that_save():
@@ -53,7 +51,7 @@ def test_an_heir_that_cannot_store_the_ranks_costs_only_that_save():
         store = heir._writer.store
         heir._writer.store = lambda to, part, store=store: None if part.is_inherited else store(to, part)
     stage.finish_right()
-    assert stage.term == 1 and stage.saves[0].iteration > first["iteration"]
+    assert stage.term == 1 and first["iteration"] < stage.saves[0].iteration < stage.job.iterations
 
 
 @pytest.mark.parametrize("slow", ["upload_s", "files_s"])

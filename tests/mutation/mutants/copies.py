@@ -1,10 +1,12 @@
 """Rules of the fast copies."""
 
-from tests.mutation.mutant import COORDINATOR, FAILURES, WORK, WORKER, mutant
+from tests.mutation.mutant import COORDINATOR, FAILURES, SUCCESSION, WORK, WORKER, mutant
 
 COPIES, CHECKPOINTER = "runtime/coordinator/copies.py", "runtime/coordinator/checkpointer.py"
 KEEPER, WRITER = "copies/keeper.py", "runtime/worker/copies.py"
 STORIES, KEEPERS = "tests/sim/test_copies.py::test_", "tests/copies/test_keepers.py::test_"
+SLOW_STORE, PASSING_ON = "tests/sim/test_slow_store.py::test_", "tests/runtime/test_passing_on.py::test_"
+PROGRESS = "tests/store/test_progress.py::test_"
 BAD_COPY = STORIES + "a_bad_copy_is_passed_over_for_the_other_or_else_for_the_store"
 DEAD_MACHINE = STORIES + "a_dead_machine_costs_under_30_s_though_nothing_is_saved_yet"
 
@@ -122,5 +124,47 @@ MUTANTS = [
         "A job's end does not wait for a copy that is being saved",
         STORIES + "the_end_does_not_wait_for_a_copy_that_is_being_saved",
         (COORDINATOR, "if checkpointer.copies.is_wanted:", "if False:"),
+    ),
+    mutant(
+        "upload-left-behind",
+        "A departing worker's upload is finished by one that stays",
+        SLOW_STORE + "a_job_saves_though_it_is_preempted_more_often_than_it_can_store_a_checkpoint",
+        (CHECKPOINTER, "if upload.task not in staying and", "if False and"),
+    ),
+    mutant(
+        "uploader-released",
+        "No worker is released while it has ranks to store",
+        PASSING_ON + "a_save_ends_in_its_usual_time_though_every_task_is_replaced_twice",
+        (COORDINATOR, " | self.attempt.checkpointer.uploaders", ""),
+    ),
+    mutant(
+        "lost-uploader-awaited",
+        "A save is given up when a worker that has its ranks is lost",
+        PASSING_ON + "a_worker_that_dies_with_only_an_upload_left_costs_that_save_and_no_rollback",
+        (CHECKPOINTER, "if not gone.isdisjoint(self.uploaders):", "if False:"),
+    ),
+    mutant(
+        "parts-not-repeated",
+        "Workers repeat their parts to a successor",
+        PASSING_ON + "a_part_that_comes_as_the_successor_is_named_is_not_lost",
+        (WORKER, ", self._answer, *self._uploads.answers]", "]"),
+    ),
+    mutant(
+        "successor-keeps-clock",
+        "A successor moves the times that it inherits to its own clock",
+        PASSING_ON + "a_successor_on_another_clock_has_all_that_its_predecessor_knew",
+        (SUCCESSION, "now - state.sent_at", "0.0"),
+    ),
+    mutant(
+        "inherited-chunks-deleted",
+        "A worker deletes no chunk that its heir counts on",
+        PROGRESS + "an_heir_goes_on_where_the_upload_stopped",
+        ("store/progress.py", "return not self._is_passed_on", "return True"),
+    ),
+    mutant(
+        "deleted-chunks-inherited",
+        "An heir skips no chunk that was taken back",
+        PROGRESS + "an_heir_goes_on_where_the_upload_stopped",
+        ("store/progress.py", "            self._written = Written()\n", ""),
     ),
 ]
