@@ -67,16 +67,20 @@ class MergesParts(Paced):
         return [path.read_text() for path in sorted(Path().glob("part-*"))]
 
 
-class OpensParts(Paced):
-    def result(self, block, state):
-        block.allreduce(0)
-        return [Path(f"part-{rank}").read_text() for rank in range(self.blocks)]
-
-
-class AwaitsParts(OpensParts):
+class UsesOneScratchName(Paced):
     def work(self, block):
-        while not os.path.exists("part-2"):
-            time.sleep(0.02)
+        if block.bcast(not os.path.exists(self.pace)):
+            Path("scratch").write_text(str(block.rank))
+            block.allreduce(0)
+            self.read_back = Path("scratch").read_text()
+
+    def step(self, block, state):
+        self.work(block)
+        time.sleep(0.02)
+        return hasattr(self, "read_back")
+
+    def result(self, block, state):
+        return block.gather(self.read_back)
 
 
 class ReadsTheLog(Paced):
@@ -84,17 +88,3 @@ class ReadsTheLog(Paced):
         block.allreduce(0)
         lines = Path("log.txt").read_text().splitlines(keepends=True)
         return ["".join(lines[rank :: self.blocks]) for rank in range(self.blocks)]
-
-
-class WritesElsewhere(Paced):
-    def work(self, block):
-        with open(f"{self.pace}.log", "a") as file:
-            print(block.iteration, file=file)
-
-    def result(self, block, state):
-        return Path(f"{self.pace}.log").read_text()
-
-
-class OnlyAppendsElsewhere(WritesElsewhere):
-    def result(self, block, state):
-        return "whole"

@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.snapshot.file_events import Read, Write
+from ebbtide.snapshot.file_events import Write
 from tests.directory.rig import Job
 
 times = defaultdict(list)
@@ -25,7 +25,6 @@ def measure(top, mode, label, files):
     job, label = Job(top, mode), f"{mode}, {label}:"
     for name, data in files.items():
         job.ranks[0].write(name, data)
-    job.ranks[0].write(top / "elsewhere", b"x")
     with timed(f"{label} the pause"):
         finish = job.mark()
     with timed(f"{label} store all"):
@@ -33,18 +32,10 @@ def measure(top, mode, label, files):
     job.ranks[0].overwrite("0", files["0"][:1])
     with timed(f"{label} store after one write"):
         job.save()
-    with timed(f"{label} look for a clash"):
-        assert job.clash() is None
-    watcher, inside, outside = job.ranks[0].files, f"{job.ranks[0].cwd}/0", str(top / "elsewhere")
-    events = {
-        "write": Write(inside, inside, 0, 1),
-        "read": Read(inside, False),
-        "write elsewhere": Write(outside, outside, 1, 2),
-    }
-    for name, event in events.items():
-        with timed(f"{mode}: hear of a {name}", 1000):
-            for _ in range(1000):
-                (watcher.before(event) or int)(0)
+    watcher, path = job.ranks[0].files, f"{job.ranks[0].cwd}/0"
+    with timed(f"{mode}: hear of a write", 1000):
+        for _ in range(1000):
+            watcher.before(Write(path, path, 0, 1))(0)
     with timed(f"{label} move"):
         job.move(0)
     with timed(f"{label} roll back"):

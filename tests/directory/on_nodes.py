@@ -23,8 +23,8 @@ def folders_in_turn():
 class OnNodes(ebbtide.Job):
     blocks = 3
 
-    def __init__(self, stop="/", looks=False):
-        self.stop, self.looks, self.locks = stop, looks, []
+    def __init__(self, stop="/"):
+        self.stop, self.locks = stop, []
 
     def setup(self, block):
         for folder in folders_in_turn():
@@ -39,8 +39,7 @@ class OnNodes(ebbtide.Job):
             sender, steps = map(int, (folder / "mail").read_text().split())
             (folder / "mail").write_text(f"{WORLD.rank} {steps + 1}")
             (folder / f"from-{WORLD.rank}").write_text("")
-            looks = self.looks and folder != Path("/dev/shm")  # where the look would stop the job
-            seen = [sender, steps - state["steps"], looks and (folder / "from-0").exists()]
+            seen = [sender, steps - state["steps"], (folder / "from-0").exists()]
             state["seen"] += [seen] * (seen not in state["seen"])
         state["steps"] += 1
         time.sleep(0.02)

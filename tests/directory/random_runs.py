@@ -1,9 +1,8 @@
 """Random file operations, with checkpoints, moves, rollbacks, zombies and crashes, against an undisturbed run.
 
-python -m tests.directory.random_runs FIRST_SEED END_SEED [shared] [private] [elsewhere]
+python -m tests.directory.random_runs FIRST_SEED END_SEED [shared] [private]
 """
 
-import ctypes
 import os
 import random
 import shutil
@@ -15,10 +14,8 @@ from functools import partial
 from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
-from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
+from ebbtide.directory.errors import DirectoryError
 from ebbtide.directory.shipped import SHIPPED_AT
-from ebbtide.snapshot.file_events import Rename
-from ebbtide.snapshot.view import AT_CWD
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory.rig import Calls, Job, contents
 
@@ -26,7 +23,7 @@ RANKS, STEPS = 3, 30
 SHIPPED = {"a": b"shipped" * 200_000, "d/b": b"input", "big": b"large" * 900_000}
 NAMES = ["a", "b", "c", "big", "d", "e", "d/a", "d/b", "d/e", "e/a", "e/b", "d/e/a", "../up"]
 _FILE_CALLS = frozenset({"open", "os.link", "os.rename", "os.mkdir", "os.remove", "os.rmdir", "os.chmod"})
-_calls_left, _libc = [], ctypes.CDLL(None, use_errno=True)
+_calls_left = []
 
 
 class Crash(BaseException):
@@ -77,10 +74,6 @@ def trees_of(ranks):
     return [contents(cwd.removesuffix(str(SHIPPED_AT))) for cwd, _ in folders]
 
 
-class _Apart(Job):
-    settles_mkdir = False  # since each rank's own tree is compared with that of a process by itself
-
-
 def undisturbed(top, seed, mode):
     ranks = {}
     for rank in range(RANKS):
@@ -129,7 +122,7 @@ def roll_back(job, rng, how, done):
 
 
 def run(top, seed, mode):
-    job, rng, done = _Apart(top, mode, RANKS, SHIPPED), random.Random(seed), Counter()
+    job, rng, done = Job(top, mode, RANKS, SHIPPED), random.Random(seed), Counter()
     expected, step, saved_steps, finish = undisturbed(top, seed, mode), 0, {}, None
     while step < STEPS:
         trees, outcomes = expected[step]
@@ -157,65 +150,11 @@ def run(top, seed, mode):
     return done
 
 
-class _NoHardLinks(Calls):
-    """Elsewhere a file with two names cannot always be undone, so many runs would stop early."""
-
-    link = Calls.rename
-
-
-class _Exchanging(Calls):
-    def link(self, old, new):
-        def exchange():
-            if _libc.renameat2(AT_CWD, os.fsencode(old), AT_CWD, os.fsencode(new), 2):
-                raise OSError(ctypes.get_errno(), old)
-
-        old, new = self._last(old), self._last(new)
-        self._call(Rename(old, new, replaces=False), exchange)
-
-
-def run_elsewhere(top, seed):
-    """The ranks work outside their directory. The job may stop by name, and files that it names as stale may differ."""
-    job, rng, done = Job(top, ranks=RANKS), random.Random(seed), Counter()
-    kind, expected, step, saved_steps = (Calls, _NoHardLinks, _NoHardLinks, _Exchanging)[seed % 4], [], 0, {}
-    for name in "plain", "outside":
-        (top / name / "work/d").mkdir(parents=True)
-    for number in range(STEPS):
-        outcomes = run_step(seed, number, dict.fromkeys(range(RANKS), kind(top / "plain/work")))
-        expected.append((outcomes, contents(top / "plain")))
-    try:
-        while step < STEPS:
-            job.ranks = {rank: kind(top / "outside/work", calls.files) for rank, calls in job.ranks.items()}
-            outcomes, files = expected[step]
-            assert run_step(seed, step, job.ranks) == outcomes, f"seed {seed}, in step {step}"
-            unlike = {f"{top}/outside/{name}" for name, _ in contents(top / "outside").items() ^ files.items()}
-            stale = {path for worker in job.owners.values() for path in worker.stale_files()}
-            for name, (*facts, first_link) in files.items():  # a sound file has another first name once that is lost
-                if f"{top}/outside/{first_link}" in stale and contents(top / "outside").get(name, ())[:-1] == (*facts,):
-                    unlike.discard(f"{top}/outside/{name}")
-            assert unlike <= stale, f"seed {seed}, after step {step}: {unlike - stale}"
-            step += 1
-            if rng.random() < 0.5:
-                job.save()
-                saved_steps[job.iteration] = step
-            if rng.random() < 0.25:
-                roll_back(job, rng, how := rng.choice(["plain", "plain", "back two", "crashes"]), done)
-                step = saved_steps[job.iteration] if job.kept else 0
-                done[how] += 1
-            if rng.random() < 0.25:
-                job.move(rng.randrange(RANKS))
-                done["moves"] += 1
-    except CannotKeepFiles:
-        done["stopped by name"] += 1
-    finally:
-        job.close()
-    return done
-
-
 if __name__ == "__main__":
     total = Counter()
     for number in range(int(sys.argv[1]), int(sys.argv[2])):
-        for each in sys.argv[3:] or ("shared", "private", "elsewhere"):
+        for each in sys.argv[3:] or ("shared", "private"):
             with tempfile.TemporaryDirectory() as folder:
                 place = Path(folder).resolve()
-                total += run_elsewhere(place, number) if each == "elsewhere" else run(place, number, each)
+                total += run(place, number, each)
     print(dict(total))

@@ -8,11 +8,9 @@ import os
 import stat
 from pathlib import Path
 
-from msgspec import structs
-
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
-from ebbtide.snapshot.file_events import END, Close, Create, List, Open, Read, Remove, Rename, SetAttributes, Write
+from ebbtide.snapshot.file_events import END, Create, Remove, Rename, SetAttributes, Write
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft
@@ -20,6 +18,7 @@ from ebbtide.store.marks import mark_regardless
 from ebbtide.store.trees import files_to_fetch
 
 ANEW = os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+FOLDERS = {"shared": "one", "private": "each", "unsaid": None}
 APPEND = os.O_WRONLY | os.O_CREAT | os.O_APPEND
 
 
@@ -38,9 +37,8 @@ class Calls:
         try:
             result = run()
         except OSError as error:
-            if not after or after(-error.errno) is None:
-                raise
-            return None
+            after and after(-error.errno)
+            raise
         after and after(result or 0)
         return result
 
@@ -52,28 +50,26 @@ class Calls:
 
     def open(self, name, flags):
         path = self._whole(name)
-        self.files and self.files.before(Open(path, flags))
-        event = Open(path, flags)
+        event = None
         if flags & os.O_CREAT and not os.path.lexists(path):
-            event = Create(path, by_open=True)
+            event = Create(path)
         elif os.path.isfile(path) and flags & os.O_TRUNC:
-            event = Write(path, path, 0, END, cuts=True)
-        if isinstance(event, Open):
+            event = Write(path, path, 0, END)
+        if event is None:
             return os.open(path, flags, 0o644)
         return self._call(event, lambda: os.open(path, flags, 0o644))
 
-    def change(self, descriptor, start, end, run, data=None):
+    def change(self, descriptor, start, end, run):
         path = os.readlink(handle := f"/proc/self/fd/{descriptor}")
         append = bool(fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND)
         event = Write(path.removesuffix(" (deleted)"), handle, start, end, append, path.endswith(" (deleted)"))
-        event = structs.replace(event, cuts=end == END, data=data and (lambda: [data]))
         owner = io.FileIO(descriptor, "w")
         self._call(event, lambda: (run(), owner)[0])
 
     def write(self, name, data, flags=ANEW, at=0):
         descriptor = self.open(name, flags)
         at = os.fstat(descriptor).st_size if flags & os.O_APPEND else at
-        self.change(descriptor, at, at + len(data), lambda: os.pwrite(descriptor, data, at), data)
+        self.change(descriptor, at, at + len(data), lambda: os.pwrite(descriptor, data, at))
 
     def append(self, name, data):
         self.write(name, data, APPEND)
@@ -113,21 +109,14 @@ class Calls:
     def chmod(self, name, mode):
         self._call(SetAttributes(path := self._whole(name)), lambda: os.chmod(path, mode))
 
-    def _look(self, event):
-        if self.files and self.files.watches_reads and (after := self.files.before(event)) and isinstance(event, Close):
-            after(0)
-        return Path(event.path)
-
     def read(self, name):
-        data = self._look(Read(path := self._whole(name), True)).read_bytes()
-        self._look(Close(path))
-        return data
+        return Path(self._whole(name)).read_bytes()
 
     def exists(self, name):
-        return self._look(Read(self._whole(name), False)).exists()
+        return os.path.exists(self._whole(name))
 
-    def list(self, name=".", flags=0):
-        return sorted(os.listdir(self._look(List(self._whole(name), flags))))
+    def list(self, name="."):
+        return sorted(os.listdir(self._whole(name)))
 
 
 def contents(root):
@@ -145,7 +134,7 @@ class Job:
     """Does the coordinator's part. It starts with two workers, and keeps two checkpoints."""
 
     def __init__(self, top, mode="shared", ranks=3, shipped=None, has_shared=True, **site):
-        self.top, self.size, self._site = top, ranks, {"folders": {"shared": "one", "private": "each"}[mode], **site}
+        self.top, self.size, self.site = top, ranks, {"folders": FOLDERS[mode], "ranks": ranks, **site}
         for folder in ("code", "shared", "store"):
             (top / folder).mkdir(parents=True, exist_ok=True)
         for name, data in (shipped or {}).items():
@@ -163,32 +152,27 @@ class Job:
         scratch = self.top / f"worker-{next(self._numbers)}"
         scratch.mkdir(exist_ok=True)
         where = {"code": self.top / "code", "scratch": scratch, "shared": self.shared}
-        self.workers.append(
-            JobDirectory(Site(job="job", attempt=self.attempt, **where, **self._site), self.store.blobs)
-        )
+        self.workers.append(JobDirectory(Site(job="job", attempt=self.attempt, **where, **self.site), self.store.blobs))
         return self.workers[-1]
 
     def _add(self, rank, worker, parcel=None):
         files = worker.add_rank(rank, parcel)
         self.owners[rank], self.ranks[rank] = worker, Calls(files.cwd, files)
 
-    def restart(self, back=1, shares_files=False, zombies=False, trees=None):
+    def restart(self, back=1, zombies=False, trees=None):
         if not zombies:
             self.close()
         self.kept = self.kept[: len(self.kept) - back + 1]
         self.attempt, self.iteration = self.attempt + 1, self.kept[-1].iteration if self.kept else 0
         self.workers, self.owners, self.ranks = [], {}, {}
         for _ in range(2):
-            self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []), shares_files)
+            self._new_worker().begin(trees or (self.kept[-1].trees if self.kept else []))
         for rank in range(self.size):
             self._add(rank, self.workers[rank % 2])
 
     def close(self):
         for worker in self.workers:
             worker.close()
-
-    def step(self, received=None):
-        self.iteration += 1
 
     def move(self, rank, meanwhile=lambda: None):
         old = self.owners[rank]

@@ -1,4 +1,4 @@
-"""An MPI program whose ranks share files: solver.py LOG_ELSEWHERE STEPS, or a file whose removal ends it."""
+"""An MPI program whose ranks share files: solver.py STEPS, or a file whose removal ends it."""
 
 import itertools
 import os
@@ -12,7 +12,7 @@ import numpy as np
 from mpi4py import MPI
 
 
-def main(elsewhere, end):
+def main(end):
     world = MPI.COMM_WORLD
     rank, size = world.rank, world.size
     if rank == 0:
@@ -35,7 +35,7 @@ def main(elsewhere, end):
         for turn in range(size):
             if turn == rank:
                 database.execute("insert into t values (?, ?, ?)", (step, rank, value))
-                for name in ("log", elsewhere):
+                for name in ("log", "whole log"):
                     with open(name, "a") as log:
                         print(step, rank, value, file=log)
                 if os.path.getsize("log") > 500:
@@ -43,7 +43,7 @@ def main(elsewhere, end):
             world.Barrier()
         parallel.Read_at(8 * (step % 7 * size + (rank + 1) % size), neighbour := np.empty(1))
         rows = database.execute("select count(*) from t").fetchall()[0][0]
-        value = float(neighbour[0] + field[rank - 1, 0] + rows + os.path.getsize(elsewhere)) % 1009
+        value = float(neighbour[0] + field[rank - 1, 0] + rows + os.path.getsize("whole log")) % 1009
         world.Barrier()
         time.sleep(0 if end.isdecimal() else 0.02)
     history.close()

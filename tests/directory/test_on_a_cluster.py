@@ -32,9 +32,9 @@ def pace(tmp_path):
     return tmp_path / "pace"
 
 
-def submit(client, name, pace):
+def submit(client, name, pace, **options):
     entry = f"{copy_of(jobs, pace.parent)}:{name}"
-    return client.submit(entry, {"pace": str(pace)}, workers=2, min_workers=1, policy="fixed").id
+    return client.submit(entry, {"pace": str(pace)}, workers=2, min_workers=1, policy="fixed", **options).id
 
 
 def once(client, job, holds):
@@ -75,87 +75,48 @@ def lines_of(client, job):
 
 
 def test_a_programs_files_end_as_under_mpiexec(cluster, client, pace, tmp_path):
-    project, plain, log = tmp_path / "project", tmp_path / "plain", tmp_path / "elsewhere"
+    project, plain = tmp_path / "project", tmp_path / "plain"
     project.mkdir()
     (project / "deck").write_text("17")
     shutil.copy(Path(__file__).with_name("solver.py"), project)
     shutil.copytree(project, plain)
-    command = [sys.executable, "solver.py", log]
+    command = [sys.executable, "solver.py"]
     job = client.run([*command, pace], 3, directory=project, min_workers=1, policy="fixed").id
-    eventually(log.exists, PATIENCE_S)
     disturb(client, job)
     client.suspend(job)
     eventually(lambda: not globbed(cluster.directory, f"{JOB_DIRECTORIES}/*/*/*/tree"), PATIENCE_S)
     client.resume(job)
     kill_a_worker(client, job)
-    files, elsewhere = finish(client, job, pace), log.read_bytes()
+    files = finish(client, job, pace)
 
-    log.unlink()
     mpiexec = Path(sys.executable).with_name("mpiexec")
     subprocess.run([mpiexec, "-n", "3", *command, files["steps"]], cwd=plain, check=True)
     expected = {str(path.relative_to(plain)): path.read_bytes() for path in plain.rglob("*") if path.is_file()}
     differing = {name for name in files.keys() | expected.keys() if files.get(name) != expected.get(name)}
     assert {name for name in differing if not name.startswith("common.db")} == {"deck", "solver.py"}  # it has a salt
-    assert elsewhere == log.read_bytes()
     eventually(lambda: not globbed(cluster.directory, f"{JOB_DIRECTORIES}/*/*/*/tree"), PATIENCE_S)
 
 
 @pytest.mark.parametrize("stores", [{"shared": ""}])
 def test_with_no_shared_file_system(client, pace):
-    job = submit(client, "KeepsToItself", pace)
+    job = submit(client, "KeepsToItself", pace, folders="each")
     disturb(client, job)
     files, lines = finish(client, job, pace), lines_of(client, job).encode()
     assert client.result(job) == [[client.job(job).iteration] * 3] * 3
     assert [files[name] for name in ("log.txt", "log.rank-1.txt", "log.rank-2.txt", "part-1")] == [lines] * 4
     assert files["_parent/results/2"] == b"2\n"
 
-    status = client.wait(submit(client, "MergesParts", pace), PATIENCE_S)
-    assert (status.state, status.saved) == ("failed", 1)
-    assert "rank 0 needs 'part-1', which rank 1 wrote, but the cluster has no shared file system" in status.error
-
-    heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=status.id).id
+    heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=job, keep_iterating=False).id
     assert client.wait(heir, PATIENCE_S).state == "completed"
-    assert client.files(heir) == client.files(status.id)
+    assert client.files(heir) == client.files(job)
 
 
-def test_a_job_whose_blocks_need_each_others_files_goes_on_in_one_directory(client, pace):
-    for name, rollbacks in {"MergesParts": 1, "OpensParts": 1, "AwaitsParts": 1, "ReadsTheLog": 2}.items():
-        pace.touch()
-        early = once(client, job := submit(client, name, pace), lambda status: status.saved)
-        assert early.rollbacks == (name == "AwaitsParts")
-        files, lines = finish(client, job, pace), lines_of(client, job)
-        assert (client.result(job), client.job(job).rollbacks) == ([lines] * 3, rollbacks), name
-        logged = b"".join(data for name, data in files.items() if name.startswith("log"))
-        assert sorted(logged.decode().split()) == sorted(3 * lines.split()), name
-
-
-def test_a_users_own_change_is_kept_and_the_job_stops_before_it_reads_that_file(client, pace):
-    job, log = submit(client, "WritesElsewhere", pace), pace.with_suffix(".log")
-    once(client, job, lambda status: status.saved)
-    client.suspend(job)
-    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
-    log.write_text("mine\n")
-    client.resume(job)
-    once(client, job, lambda status: str(log) in status.reason)
-    pace.unlink()
-    status = client.wait(job, PATIENCE_S)
-    assert status.state == "failed" and f"the job needs '{log}'" in status.error
-    assert log.read_text().startswith("mine\n")
-
-
-def test_a_job_whose_log_elsewhere_has_lost_lines_fails_at_its_end_and_keeps_its_result(client, pace):
-    job, log = submit(client, "OnlyAppendsElsewhere", pace), pace.with_suffix(".log")
-    once(client, job, lambda status: status.saved)
-    client.suspend(job)
-    eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)
-    log.write_text("")
-    client.resume(job)
-    eventually(log.read_text, PATIENCE_S)
-    pace.unlink()
-    status = client.wait(job, PATIENCE_S)
-    assert (status.state, status.exit_status) == ("failed", os.EX_IOERR)
-    assert f"doubled or missing in '{log}'" in status.error
-    assert client.result(job) == "whole"
+@pytest.mark.parametrize("name", ["MergesParts", "ReadsTheLog"])
+def test_blocks_read_each_others_files_with_no_flag(client, pace, name):
+    disturb(client, job := submit(client, name, pace))
+    files, lines = finish(client, job, pace), lines_of(client, job)
+    assert sorted(files["log.txt"].decode().split()) == sorted(3 * lines.split())
+    assert client.result(job) == [lines] * 3
 
 
 def test_a_program_waits_while_its_machines_do_not_see_the_shared_folder(start_cluster, tmp_path):
@@ -204,13 +165,12 @@ class Job(ebbtide.Job):
 """
 
 
-@pytest.mark.parametrize("stores", [{"shared": ""}])
-def test_messages_decide_which_rank_has_written_last_and_one_rank_wins_each_mkdir(cluster, tmp_path):
+def test_ranks_take_turns_with_one_file_and_one_rank_wins_each_mkdir(cluster, tmp_path):
     (case := tmp_path / "case").mkdir()
     (case / "turns.c").write_text(TURNS)
     (case / "job.py").write_text(BLOCKS_IN_TURN)
     with cluster.client() as client:
-        ids = [client.submit(f"{case}/job.py:Job", workers=2).id]
+        ids = [client.submit(f"{case}/job.py:Job", workers=2, folders="one").id]
         for compiler in filter(shutil.which, ["mpicc.mpich", "mpicc.openmpi"]):
             subprocess.run([compiler, "turns.c", "-o", "turns"], cwd=case, check=True)
             ids.append(client.run(["./turns"], 3, directory=case).id)
@@ -223,37 +183,8 @@ def test_messages_decide_which_rank_has_written_last_and_one_rank_wins_each_mkdi
 def test_a_job_goes_on_though_the_shared_folder_has_attempts_from_after_its_backup(cluster, pace):
     with cluster.client() as client:
         once(client, job := submit(client, "Paced", pace), lambda status: status.iteration)
-        (folder,) = globbed(cluster.directory, f"{JOB_DIRECTORIES}/**/{job}*/elsewhere")
+        (folder,) = globbed(cluster.directory, f"{JOB_DIRECTORIES}/**/{job}*")
         (folder / "50").mkdir()
         kill_a_worker(client, job)
         pace.unlink()
         assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
-
-
-REWRITES = """
-import mmap, os, sys
-from mpi4py import MPI
-os.stat("restart")
-with open("restart", "r+b" if sys.argv[1] == "updatable" else "rb") as file:
-    kept = {"a copy": lambda: os.dup(file.fileno()), "a map": lambda: mmap.mmap(file.fileno(), 0, prot=1)}
-    kept, old = MPI.COMM_WORLD.rank and kept.get(sys.argv[1], int)(), file.read()
-MPI.COMM_WORLD.barrier()
-if not MPI.COMM_WORLD.rank:
-    with open("restart", "wb") as file: file.write(old + b"2")
-MPI.COMM_WORLD.barrier()
-"""
-
-
-@pytest.mark.parametrize("stores", [{"shared": ""}])
-def test_a_program_may_rewrite_a_file_once_its_other_ranks_have_closed_it(cluster, tmp_path):
-    (case := tmp_path / "case").mkdir()
-    (case / "restart").write_text("1")
-    ways = "closed", "updatable", "a copy", "a map"
-    with cluster.client() as client:
-        ids = [client.run([sys.executable, "-Pc", REWRITES, way], 2, directory=case).id for way in ways]
-        for job in ids[:2]:
-            assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
-            client.save_files(job, tmp_path / job)
-            assert {path.name: path.read_text() for path in (tmp_path / job).iterdir()} == {"restart": "12"}
-        for job in ids[2:]:
-            assert "rank 1 needs 'restart', which rank 0 wrote" in client.wait(job, PATIENCE_S).error

@@ -76,13 +76,13 @@ def test_a_job_rolls_back_while_its_store_is_full(tmp_path, monkeypatch):
     assert job.ranks[0].read("log") == b"saved"
 
 
-@pytest.mark.parametrize("place", ["shared", "private", "elsewhere"])
+@pytest.mark.parametrize("place", ["shared", "private"])
 def test_folders_and_links_keep_their_times(tmp_path, place):
     def times():
         return {name: Path(job.ranks[0].cwd, top, name).lstat().st_mtime_ns for name in ("9", "10", "11", "latest")}
 
-    job = Job(tmp_path, "private" if place == "private" else "shared")
-    top = tmp_path if place == "elsewhere" else Path()
+    job = Job(tmp_path, place)
+    top = Path()
     for name in "9", "10", "11":
         job.ranks[0].mkdir(top / name)
         job.save()
@@ -104,7 +104,7 @@ def test_ranks_may_race_to_write_and_remove_one_name(tmp_path):
     job = Job(tmp_path, shipped={"busy": b"1"})
     path = f"{job.ranks[0].cwd}/busy"
     job.ranks[1].remove("busy")
-    job.ranks[0].files.before(Write(path, path, 0, END, cuts=True))  # its tracer has just seen the file
+    job.ranks[0].files.before(Write(path, path, 0, END))  # its tracer has just seen the file
     after = job.ranks[1].files.before(Remove(path))
     job.ranks[0].write("busy", b"2")
     os.unlink(path)
@@ -117,17 +117,6 @@ def test_a_full_disk_is_noticed_in_a_ranks_home(tmp_path):
     after = Job(tmp_path).ranks[0].files.before(AtHome(str(tmp_path), size_bytes=END))
     with pytest.raises(DiskFull):
         after(-errno.ENOSPC)
-
-
-def test_a_full_disk_under_the_journal_of_files_elsewhere_is_the_machines(tmp_path, monkeypatch):
-    def refuse(*_, **__):
-        raise OSError(errno.ENOSPC, "no room")
-
-    job = Job(tmp_path, "private", has_shared=False)
-    monkeypatch.setattr("ebbtide.directory.elsewhere.publish", refuse)
-    with pytest.raises(DiskFull, match=r"code\.elsewhere") as raised:
-        job.ranks[0].write(tmp_path / "frame", b"")
-    assert job.owners[0].blames_machine(raised.value)
 
 
 def test_a_save_that_finds_the_jobs_disk_full_leaves_no_files_in_the_store(tmp_path, monkeypatch):

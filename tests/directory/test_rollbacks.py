@@ -51,7 +51,7 @@ def test_the_journal_reaches_back_to_the_older_checkpoint_without_the_store(tmp_
     job.store.blobs.delete(job.store.blobs.keys("jobs/job/written/"))
     job.restart(back=2)
     assert (job.ranks[2].read("field") == LARGE, job.ranks[2].read("gone")) == (True, b"kept")
-    assert sorted(os.listdir(tmp_path / "shared/job")) == ["2", "elsewhere"]
+    assert sorted(os.listdir(tmp_path / "shared/job")) == ["2"]
 
 
 def test_neither_a_zombies_write_nor_its_lock_reaches_the_new_attempt(tmp_path):

@@ -67,7 +67,6 @@ class Client(Process):
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
         known.submitted = SimpleNamespace(code_checksum="checksum")
-        known.tasks = SimpleNamespace(record=SimpleNamespace(unnoted=()))
         known.work = SimpleNamespace(is_final=False)
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 

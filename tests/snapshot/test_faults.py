@@ -17,6 +17,7 @@ import pytest
 from ebbtide.base import linux
 from ebbtide.snapshot.buffer import Buffer
 from ebbtide.snapshot.errors import RankGone, Unsavable
+from ebbtide.snapshot.file_events import Reopen
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.table import Refusal
@@ -154,16 +155,14 @@ async def test_a_thread_that_does_not_stop_is_refused(monkeypatch):
 class Obstacle:
     """A watcher that holds up a restore."""
 
-    watches_reads = False
-
     def __init__(self):
         self.reached, self.cleared = threading.Event(), threading.Event()
 
-    def holds(self, paths):
-        self.held = paths
+    def before_capture(self):
+        pass
 
     def before(self, event):
-        if getattr(event, "restored", False):
+        if isinstance(event, Reopen):
             self.reached.set()
             assert self.cleared.wait(200)
 

@@ -23,11 +23,11 @@ pytestmark = pytest.mark.parametrize("mode", TRACED)
 class Recorder:
     """Notes the events in the job's folder, each as a short line."""
 
-    def __init__(self, watches_reads=False):
-        self.watches_reads, self.lines = watches_reads, []
+    def __init__(self):
+        self.lines = []
 
-    def holds(self, paths):
-        self.held = paths
+    def before_capture(self):
+        pass
 
     def before(self, event):
         fields = msgspec.structs.asdict(event)
@@ -35,16 +35,7 @@ class Recorder:
         if "/job/" in paths[0]:
             words = [type(event).__name__, *(path.partition("/job/")[2] for path in paths)]
             words += ["END" if fields[key] == END else str(fields[key]) for key in ("start", "end") if key in fields]
-            self.lines.append(
-                " ".join(
-                    words
-                    + [
-                        key
-                        for key, value in fields.items()
-                        if value is True and key not in ("by_open", "replaces", "cuts", "keeps_mode")
-                    ]
-                )
-            )
+            self.lines.append(" ".join(words + [key for key, value in fields.items() if value is True]))
 
 
 PRELUDE = f"""
@@ -77,16 +68,16 @@ CALLS = {
     '"fallocate", f, 0, 5, 60': "Write f 30 END",
     '"fallocate", f, 3, 5, 6': "Write f 5 END",
     '"ioctl", f, 0x40049409, -1': "Write f 0 END",
-    '"mmap", 0, 4096, 1, mmap.MAP_SHARED, f': "Write f 0 END mapped",
+    '"mmap", 0, 4096, 1, mmap.MAP_SHARED, f': "Write f 0 END",
     '"mmap", 0, 4096, 3, mmap.MAP_PRIVATE, f': "",
     '"open", b"f", 0': "",
-    '"open", b"l", O_RDWR': "Open f, Write f 0 0",
-    '"open", os.getcwdb() + b"/d/../f", O_WRONLY | O_TRUNC': "Open f, Write f 0 END",
-    '"open", b"/dev/fd/%d" % f, O_WRONLY | O_TRUNC': "Open f, Write f 0 END",
+    '"open", b"l", O_RDWR': "Write f 0 0",
+    '"open", os.getcwdb() + b"/d/../f", O_WRONLY | O_TRUNC': "Write f 0 END",
+    '"open", b"/dev/fd/%d" % f, O_WRONLY | O_TRUNC': "Write f 0 END",
     '"open", b"/dev/stdout", O_WRONLY': "",
     '"open", 8, O_WRONLY': "",
-    '"openat", d, b"a", O_WRONLY | O_CREAT, 0o600': "Open d/a, Create d/a",
-    '"creat", b"b", 0o600': "Open b, Create b",
+    '"openat", d, b"a", O_WRONLY | O_CREAT, 0o600': "Create d/a",
+    '"creat", b"b", 0o600': "Create b",
     '"chmod", b"l", 0o600': "SetAttributes f",
     '"fchmod", f, 0o600': "SetAttributes f",
     '"fchmodat", d, b"a", 0o600': "SetAttributes d/a",
@@ -109,7 +100,7 @@ CALLS = {
     '"linkat", HERE, b"l", d, b"h", 0x400': "Create d/h f",
     '"bind", unix, b"\\1\\0u", 3': "Create u",
     '"rename", b"s", b"t"': "Rename s t",
-    '"rename", b"t", b"../tmp/t"': "Read t opened, Remove t",
+    '"rename", b"t", b"../tmp/t"': "Remove t",
     '"symlink", b"f", b"t"': "Create t",
     '"renameat", d, b"s", HERE, b"s"': "Rename d/s s",
     '"renameat2", HERE, b"s", HERE, b"t", 2': "Rename s t",
@@ -119,13 +110,13 @@ CALLS = {
     '"write", os.dup(f), data, 1': "Write f 10 11",
     '"write", os.dup2(f, 500), data, 1': "Write f 10 11",
     '"write", os.dup2(f, 2), data, 1': "Write f 10 11",
-    '"write", os.close(1) or os.open("f", O_WRONLY), data, 1': "Open f, Write f 0 0, Write f 0 1",
+    '"write", os.close(1) or os.open("f", O_WRONLY), data, 1': "Write f 0 0, Write f 0 1",
 }
 
 
-async def told(mode, calls, watches_reads=False):
+async def told(mode, calls):
     script = PRELUDE + "".join(f"os.lseek(f, 10, 0), call('rmdir', b'next'), call({call})\n" for call in calls)
-    async with Run(sys.executable, "-Ic", script, mode=mode, watcher=(recorder := Recorder(watches_reads))) as run:
+    async with Run(sys.executable, "-Ic", script, mode=mode, watcher=(recorder := Recorder())) as run:
         await run.finish()
     found = ", ".join(recorder.lines).split("Remove next")[1:]
     return dict(zip(calls, (events.strip(", ") for events in found), strict=True))
@@ -135,19 +126,6 @@ async def test_every_call_that_changes_files_is_told(mode):
     changing = {name for name in x86_64.CALL_NUMBERS if table.treatment(name) is table.Treatment.CHANGES_FILES}
     assert {call.split('"')[1] for call in CALLS} == changing
     assert await told(mode, CALLS) == CALLS
-
-
-async def test_reads_and_listings_are_told_if_they_are_wanted(mode):
-    calls = {
-        '"open", b"l", 0': "Read l passed, Read f opened",
-        '"open", b"f", O_RDWR': "Open f, Read f opened, Write f 0 0",
-        '"access", b"missing/a"': "Read missing/a",
-        '"readlink", b"l", data, 9': "Read l",
-        '"newfstatat", d, b"a", 0': "Read d/a",
-        '"execve", b"f"': "Read f opened",
-        '"getdents64", d, data, 99': "List d",
-    }
-    assert await told(mode, calls, watches_reads=True) == calls
 
 
 async def test_a_shared_map_is_told_at_each_thaw_and_open_files_at_a_restore(mode):
@@ -164,22 +142,12 @@ async def test_a_shared_map_is_told_at_each_thaw_and_open_files_at_a_restore(mod
         await run.checkpoint()
         await run.move()
         await run.finish()
-    assert [line for line in recorder.lines if "restored" not in line] == [
-        *["Write f 0 END mapped"] * 2,
+    assert [line for line in recorder.lines if "Reopen" not in line] == [
+        *["Write f 0 END"] * 2,
         "Remove f",
         "Write f 50 51 unlinked",
     ]
-    assert set(recorder.lines[1:-3]) == {"Open f restored", "Open d restored"}
-
-
-async def test_a_capture_tells_of_the_open_files_but_for_those_that_are_only_appended_to(mode):
-    opens = "os.open('input', O_CREAT | O_RDWR), os.open('common', O_CREAT | O_WRONLY | O_APPEND)"
-    script = (PRELUDE + opens + UNTIL_THE_GATE_OPENS).replace("socket.socket(socket.AF_UNIX).detach()", "0")
-    async with Run(sys.executable, "-Ic", script, mode=mode, watcher=(recorder := Recorder())) as run:
-        await run.until_printed()
-        await run.checkpoint()
-        await run.finish()
-    assert {path.rpartition("/")[2] for path in recorder.held} & {"input", "common"} == {"input"}
+    assert set(recorder.lines[1:-3]) == {"Reopen f", "Reopen d"}
 
 
 class Strict(Recorder):

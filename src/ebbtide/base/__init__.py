@@ -7,6 +7,7 @@ job_ids               what tells two jobs with one id apart
 history               the record that each process keeps for the audit
 service, work         how a service starts and ends; long computations that yield to an event loop
 tomlfile, userfiles   reading a user's settings, and replacing a user's file safely
+unsaved, continuing   paths that a job may change with no rollback; the command that continues a stopped job
 trouble               a cause with a kind, on which decisions rest
 text, old_names       pieces of messages; module names of earlier releases
 """

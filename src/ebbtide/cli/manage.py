@@ -11,6 +11,7 @@ from ebbtide.cli import output
 from ebbtide.cli.options import (
     WORKERS,
     Number,
+    folders_option,
     job_argument,
     json_option,
     max_cost_option,
@@ -18,6 +19,7 @@ from ebbtide.cli.options import (
     priority_option,
     reference_iterations_option,
     reference_time_option,
+    unsaved_option,
     with_client,
 )
 from ebbtide.cli.output import Bar
@@ -161,6 +163,8 @@ def _each(
 @click.option("--all", "all_stopped", is_flag=True, help="Every job that `ebbtide down` suspended.")
 @max_time_option
 @max_cost_option
+@folders_option
+@unsaved_option
 @click.option(
     "--new-arithmetic",
     is_flag=True,

@@ -10,14 +10,14 @@ import re
 import tokenize
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
 from ebbtide.client import Client, UnreachableError
 from ebbtide.client.access import CLUSTER_VARIABLE, find_cluster
 from ebbtide.client.calls import PATIENCE_S
-from ebbtide.job.spec import MAX_PRIORITY
+from ebbtide.job.spec import MAX_PRIORITY, Folders
 
 Command = Callable[..., None]
 
@@ -206,6 +206,17 @@ priority_option = click.option(
     "--priority",
     type=click.IntRange(-MAX_PRIORITY, MAX_PRIORITY),
     help="The highest starts first. Only an operator may go above 0, which is the default.",
+)
+folders_option = click.option(
+    "--folders",
+    type=click.Choice(get_args(Folders)),
+    help="Whether its ranks have one directory, or one each that no other rank sees. [default: one]",
+)
+unsaved_option = click.option(
+    "--unsaved",
+    multiple=True,
+    metavar="PATH",
+    help="Let it change this file, folder or pattern outside its directory, with no rollback. Repeatable.",
 )
 max_cost_option = click.option(
     "--max-cost", type=Number(min=0), help="Suspend it once it has used this many machine-minutes. 0 sets no limit."

@@ -16,6 +16,7 @@ from ebbtide.cli.options import (
     Command,
     Number,
     env_option,
+    folders_option,
     json_option,
     max_cost_option,
     max_time_option,
@@ -24,6 +25,7 @@ from ebbtide.cli.options import (
     priority_option,
     reference_iterations_option,
     reference_time_option,
+    unsaved_option,
     with_client,
 )
 from ebbtide.cli.outages import exiting_if_unreachable, following, holding_up_down
@@ -77,6 +79,8 @@ _JOB_OPTIONS = [
     ),
     click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
+    folders_option,
+    unsaved_option,
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]
 
@@ -137,6 +141,7 @@ def submit(
         raise click.UsageError("give --parsable or --json, not both")
     config = load_job_config(target)
     given["include"] = [*config.include, *given["include"]]
+    given["unsaved"] = [*config.unsaved, *given["unsaved"]]
     given["after"] = [*config.after, *given["after"]]
     for table in ("params", "policy_options", "env"):
         given[table] = getattr(config, table) | given[table]

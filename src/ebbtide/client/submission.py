@@ -15,6 +15,7 @@ from typing import Annotated, Any
 from msgspec import Meta, Struct, structs, to_builtins
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY
+from ebbtide.base import unsaved
 from ebbtide.base.tomlfile import ConfigError, check_finite, from_table, read_toml
 from ebbtide.client.program import plan_program
 from ebbtide.client.python_program import follow_imports, own_python
@@ -33,6 +34,7 @@ from ebbtide.job.spec import (
     MAX_RANKS,
     MAX_THREADS,
     MAX_WORKERS,
+    Folders,
     JobSpec,
     Limits,
     Variables,
@@ -75,6 +77,8 @@ class JobConfig(Struct, frozen=True):
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
     variables: str | None = None  # with `from_job`: "new" starts even if that job kept more than its state
     include: list[str] = []  # further files to ship, within the folder of the target
+    folders: Folders | None = None  # whether the ranks have "one" directory, or one "each"
+    unsaved: list[str] = []  # what it may change outside its directory, with no rollback
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
     env: dict[str, str | int | float] = {}  # variables to set over the submitter's own
@@ -86,6 +90,7 @@ def load_job_config(target: str) -> JobConfig:
         return JobConfig(target)
     config = _checked(read_toml(Path(target), JobConfig))
     _check_env_table(target, config.env)
+    config = structs.replace(config, unsaved=unsaved.absolute(config.unsaved, os.path.dirname(target)))
     if config.command:
         beside = partial(os.path.join, os.path.dirname(target))
         stdin = config.stdin and beside(config.stdin)
@@ -158,6 +163,10 @@ def prepare(
     config = _checked(from_table(options | {"params": config.params}, JobConfig))
     if config.array is not None:
         raise ConfigError("an array is several jobs; submit it with `Client.submit_array`")
+    try:
+        unsaved.check(paths := unsaved.absolute(config.unsaved))
+    except ValueError as error:
+        raise ConfigError(str(error)) from None
     given = {name: str(value) for name, value in config.env.items()}
     try:
         variables, remarks = submitted(given, bool(config.command), config.threads)
@@ -181,7 +190,7 @@ def prepare(
     python = None if config.python is None else own_python(config.python)
     optional = params.keys() - config.params.keys()
     target, interpreter = as_file(config.target), python.path if python else sys.executable
-    chosen, built = first_build.build(target, config.include, params, optional, given, interpreter, planning)
+    chosen, built = first_build.build(target, config.include, params, optional, given, interpreter, planning, paths)
     entry, blocks = built.project.entry, built.blocks
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
@@ -248,6 +257,8 @@ def _spec(config: JobConfig, blocks: int) -> JobSpec:
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
         threads=config.threads or 1,
+        folders=config.folders,
+        unsaved=unsaved.absolute(config.unsaved),
         rank_bytes=0 if config.memory is None else _memory_bytes(config.memory),
     )
     return structs.replace(spec, stall_s=config.stall_s or spec.stall_s)

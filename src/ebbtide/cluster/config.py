@@ -8,6 +8,7 @@ from typing import Annotated
 from msgspec import Meta, Struct, structs
 
 from ebbtide.arithmetic.kernels import KERNEL_VARIABLES
+from ebbtide.base import unsaved as unsaved_paths
 from ebbtide.base.cluster_files import JOB_DIRECTORIES
 from ebbtide.base.isolation import Isolation
 from ebbtide.base.tomlfile import ConfigError, absolute_folder, absolute_path, read_toml
@@ -98,6 +99,7 @@ class StoresConfig(Struct, frozen=True):
     checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
     s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
     shared: str | None = None  # a folder that all machines and controllers see, for jobs' directories; "" for none
+    unsaved: tuple[str, ...] = unsaved_paths.USUAL  # what every job may change outside its directory, with no rollback
     etcd: EtcdConfig | None = None  # an existing etcd for the records, in place of SQLite
 
 
@@ -179,6 +181,10 @@ def anchored(config: ClusterConfig, base: Path) -> ClusterConfig:
 def check(config: ClusterConfig) -> None:
     """The rules that tie keys together."""
     cloud, pool, stores = config.cloud, config.pool, config.stores
+    try:
+        unsaved_paths.check(stores.unsaved)
+    except ValueError as error:
+        raise ConfigError(f"`stores.unsaved`: {error}") from None
     if cloud.boot_s[0] > cloud.boot_s[1]:
         raise ConfigError("`cloud.boot_s` is [shortest, longest]; swap its two numbers")
     if cloud.capacity != sorted(cloud.capacity):

@@ -267,6 +267,7 @@ class FolderWriter:
                 records=records,
                 blobs=blobs,
                 shared=self._shared,
+                unsaved=config.stores.unsaved,
                 isolation=config.isolation.hiding(
                     *(self._root / name for name in OURS),
                     config.stores.etcd.key_file if config.stores.etcd else None,

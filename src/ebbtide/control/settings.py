@@ -4,6 +4,7 @@ from typing import Final, Literal
 
 from msgspec import Struct, structs
 
+from ebbtide.base import unsaved as unsaved_paths
 from ebbtide.base.isolation import Isolation
 from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.model.lateness import SHORTEST_JUDGED_S
@@ -92,6 +93,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     records: RecordsSpec
     blobs: BlobsSpec
     shared: str | None = None  # the deployment's folder on a file system that all its machines see
+    unsaved: tuple[str, ...] = unsaved_paths.USUAL  # what every job may change outside its directory
     isolation: Isolation = Isolation()
     provider: RegisteredSpec
     pool: PoolSettings = PoolSettings()

@@ -1,7 +1,6 @@
 """The cluster's folder on a file system that all its machines see.
 
-    <path>/<job>/<attempt>/    a shared tree and its journal: see `attempts.py`
-    <path>/<job>/elsewhere/    the journal of files outside the job's directory, likewise with a folder for each attempt
+    <path>/<job>/<attempt>/  a shared tree and its journal: see `attempts.py`
 
 The last part of the path is unique to the deployment, and only a controller makes it. So a machine that finds it
 sees the controller's file system, and not just an empty mount point of the same name. But a controller
@@ -16,10 +15,15 @@ from pathlib import Path
 from msgspec import Struct
 
 from ebbtide.directory.errors import Unmounted
+from ebbtide.job.spec import Folders
 from ebbtide.store.blobs import Blobs
 
-ELSEWHERE_FOLDER = "elsewhere"
 NO_SHARED_FOLDER = "but the cluster has no shared file system; see `stores.shared` in its cluster file"
+
+
+def is_read_only(folders: Folders | None, ranks: int, shared: "SharedFolder | None") -> bool:
+    """With no shared folder, ranks that may mean one directory get copies that none can change."""
+    return folders is None and ranks > 1 and shared is None
 
 
 class SharedFolder(Struct, frozen=True):

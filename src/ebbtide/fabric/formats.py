@@ -46,7 +46,6 @@ BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
 ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, HOME_AT, SEAT_AT, PARTNERS_AT = 200, 512, 520, 624, 640, 768
-HEARD_AT, STAMPED_AT = 628, 632  # an earlier release's library leaves both alone
 
 
 def unpack_counters(data: bytes) -> Counters:

@@ -8,7 +8,6 @@ import os
 import secrets
 import socket
 import struct
-import sys
 import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
@@ -92,12 +91,6 @@ class Segment:
     def allow_work(self, rank: int, work_s: float) -> None:
         with memoryview(self._memory).cast("q") as words:
             words[(self._box_at(rank) + formats.ALLOWED_WORK_AT) // words.itemsize] = round(work_s * 1e9)
-
-    def trade_stamps(self, rank: int, stamped: int) -> int:
-        """Gives the rank's messages this stamp, and returns the highest that it has sent or received."""
-        own, heard = (self._box_at(rank) + at for at in (formats.STAMPED_AT, formats.HEARD_AT))
-        self._memory[own : own + 4] = stamped.to_bytes(4, sys.byteorder)  # a view would fail another thread's `close`
-        return int.from_bytes(self._memory[heard : heard + 4], sys.byteorder)
 
     def let_roam(self, ranks: Iterable[int], cpu: int, may_roam: bool) -> None:
         """Opens or closes a worker's CPU to the job's other ranks, and theirs to these, which are its own."""

@@ -15,7 +15,6 @@ from ebbtide.fabric.placement import CREDENTIALS, Segment
 from ebbtide.fabric.pmi import Pmi
 
 _READ_BYTES = 1 << 16
-_LAST_STAMP = (1 << 32) - 1
 _SUPPORTED = "Build it against the shared library of MPICH or of Open MPI"
 _FAULTS = {
     LinkFault.CUT: "lost its link to",
@@ -41,8 +40,6 @@ class _Saved(Struct):
     counters: Counters = Counters()
     unread_orders: list[bytes] = []
     unread_replies: bytes = b""
-    heard: int = 0  # see `Port.stamp` for these two
-    stamped: int = 0
 
 
 class Port:
@@ -99,9 +96,7 @@ class Port:
         if self._listener and segment is self._segment:
             return
         self._partners = set(self.take_partners())
-        self._trade_stamps()
         self._segment, self._listener = segment, listener
-        self._trade_stamps()
         self.allow_work(self._allowed_work_s)
         self._attach_if_joined()
 
@@ -135,21 +130,6 @@ class Port:
         if self._segment and self.rank in self._segment:
             self._segment.allow_work(self.rank, work_s)
 
-    def stamp(self) -> int:
-        """The logical time of a write that the rank is about to make. If messages order two, the later has the higher.
-
-        Each message carries the highest stamp that its sender has made or heard of.
-        """
-        self._trade_stamps()
-        self._state.stamped = stamp = min(self._state.heard + 1, _LAST_STAMP)
-        self._trade_stamps()
-        return stamp
-
-    def _trade_stamps(self) -> None:
-        if (segment := self._segment) and self.rank in segment:
-            state = self._state
-            state.heard = max(state.heard, segment.trade_stamps(self.rank, max(state.stamped, state.heard)))
-
     def take_partners(self) -> list[int]:
         """The ranks that this one has sent to since the last call, other than within world collectives."""
         partners, self._partners = self._partners, set()
@@ -176,7 +156,6 @@ class Port:
         """What a new `Port` needs in order to serve the rank's image. Freeze the rank and call `read` first."""
         if not self.is_detached:
             raise RuntimeError(f"rank {self.rank} is not detached")
-        self._trade_stamps()
         self._state.unread_orders = list(_unread(self._their_control))
         self._state.unread_replies = b"".join(_unread(self._their_pmi))
         saved = msgspec.msgpack.encode(self._state)

@@ -17,7 +17,7 @@ import uvloop
 from ebbtide.agent import channel
 from ebbtide.agent.children import Base, Children, fork_first_base
 from ebbtide.agent.machine import Ending
-from ebbtide.base import linux
+from ebbtide.base import linux, unsaved
 from ebbtide.base.history import History
 from ebbtide.base.task_folders import disk_of
 from ebbtide.directory.shared_folder import SharedFolder
@@ -66,6 +66,8 @@ class Site:
             code_checksum="",
             environment=request.environment,
             shared=SharedFolder(str(shared)),
+            unsaved=unsaved.USUAL,
+            reserved=(str(folder),),
         )
         self._address = sockets.address_of(listener)
         admitted = only(self._launch.identity)

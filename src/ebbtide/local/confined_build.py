@@ -7,7 +7,6 @@ import asyncio
 import os
 import re
 import threading
-from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from multiprocessing.connection import Connection, Pipe
@@ -16,6 +15,7 @@ from typing import Any, NamedTuple
 
 from msgspec import structs
 
+from ebbtide.base import unsaved
 from ebbtide.directory.caches import cache_variables
 from ebbtide.directory.shipped import MIRRORED_AT
 from ebbtide.job.api import JobError
@@ -24,7 +24,6 @@ from ebbtide.job.loading.project import Project
 from ebbtide.job.process import crashes
 from ebbtide.rank import first_build
 from ebbtide.rank.first_build import Built, InputWanted, Request
-from ebbtide.snapshot.file_events import FileEvent
 from ebbtide.snapshot.rank import Rank
 from ebbtide.snapshot.setup import Command, Ending, Mode, Setup, is_within
 from ebbtide.snapshot.stand_in import ABOVE_MEMBER, StandIn
@@ -64,8 +63,8 @@ def build_in(tree: Path, mode: Mode, order: Order) -> Outcome:
         home=str(tree.with_name("home")),
         job_folder=str(tree),
         given={0: 0, 1: 1, 2: 2} | given,
-        watcher=_Unrecorded(),
-        writable=(str(tree), *order.unsaved, os.path.expanduser("~/.cache"), "/tmp/.libxsmm.*"),
+        writable=[os.path.realpath(tree)],
+        unsaved=unsaved.on_this_host([*order.unsaved, *unsaved.USUAL]),
         stand_in=stand_in,
     )
     inside = setup.inside(str(copy))
@@ -105,21 +104,6 @@ def _serve(rank: "Connection[Any, Any]", request: Request, inputs: "_Inputs", re
             except (JobError, OSError) as error:
                 rank.send(JobError(str(error)))
         replies.append(message)
-
-
-class _Unrecorded:
-    """The tracer checks changes only for a watcher. The copy is thrown away, so this one keeps no journal."""
-
-    watches_reads = False
-
-    def before_on_node(self, event: object) -> None:
-        pass
-
-    def holds(self, paths: list[str]) -> None:
-        pass
-
-    def before(self, event: FileEvent) -> Callable[[int], int | None] | None:
-        return None
 
 
 class _Inputs:

@@ -2,9 +2,10 @@
 
 from msgspec import Struct
 
+from ebbtide.base.continuing import LOCAL_JOB
 from ebbtide.job.spec import CheckpointRef, JobSpec
 
-JOB = "1.local"
+JOB = LOCAL_JOB
 REQUEST_FILE, STORE_FOLDER = "request", "store"  # in the run's folder
 MOST_MESSAGE_BYTES = 1 << 16
 

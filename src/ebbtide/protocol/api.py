@@ -61,7 +61,7 @@ from typing import Literal, Self
 from msgspec import Struct, field
 
 from ebbtide.job.printed import Printout
-from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.job.spec import Folders, JobSpec, Limits
 from ebbtide.protocol.control import Role
 
 KEY_HEADER = "Idempotency-Key"
@@ -272,6 +272,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     is_store_full: bool = False  # that is the `save_trouble`
     copied: int | None = None  # the iteration of its fast copy, to which a crash would take it back
     copy_s: float | None = None  # how long that copy took to make, in the background
+    is_read_only: bool = False  # its directory is, since the cluster has no shared folder and the job has no `folders`
     copy_trouble: str | None = None  # why it gets no fast copy, though it needs one
     edit: EditStatus | None = None  # the newest
 
@@ -446,6 +447,8 @@ class Resume(Struct, frozen=True, forbid_unknown_fields=True):
     max_time_s: float | None = None
     max_cost: float | None = None
     new_arithmetic: bool = False  # it may go on with machines that compute differently from those that saved it
+    folders: Folders | None = None  # as in `JobSpec`
+    unsaved: tuple[str, ...] = ()  # these are added to the job's
 
 
 class MachineView(Struct, frozen=True):

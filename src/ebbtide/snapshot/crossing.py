@@ -19,7 +19,7 @@ from functools import partial
 from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_calls import at_home
-from ebbtide.snapshot.file_events import Create, Open, Read, Remove, Rename, SetAttributes
+from ebbtide.snapshot.file_events import Create, Remove, Rename, SetAttributes
 from ebbtide.snapshot.tree import Tree
 
 
@@ -29,6 +29,7 @@ def rename(tree: Tree, old: str, new: str) -> int:
     try:
         if not _can_be_copied(tree, old):
             return -errno.EXDEV
+        tree.confine(Rename(old, new))
         try:
             for path in _walk(old):
                 _copy(tree, path, draft + path[len(old) :])
@@ -85,8 +86,6 @@ def _copy(tree: Tree, old: str, new: str) -> None:
             tree.act(Create(new, folder=True), os.mkdir)
             tree.act(SetAttributes(new), partial(shutil.copymode, source))
             return
-        tree.act(Read(old, opened=True))
-        tree.act(Open(new, os.O_WRONLY | os.O_CREAT | os.O_TRUNC))
         if stat.S_ISLNK(status.st_mode):
             tree.act(Create(new), partial(os.symlink, os.readlink(name)))
             tree.act(SetAttributes(new), partial(os.utime, ns=(status.st_atime_ns, status.st_mtime_ns)))

@@ -12,7 +12,7 @@ import struct
 import zlib
 from contextlib import suppress
 
-from ebbtide.snapshot import missed_files, node_calls, procfs, restorable, withheld
+from ebbtide.snapshot import missed_files, procfs, restorable, withheld
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -35,7 +35,6 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     if flags & os.O_PATH:
         return False
     if not (listing := tree.listings.pop(inode, None)) or not position:
-        node_calls.tell_listing(tree, path)
         named, found = _read(tree, link, path), dict[int, bytes]()
         is_an_import = stand_in and missed_files.is_an_import(tree, stand_in, task.pid, path, flags)
         if stand_in and other:

@@ -164,7 +164,6 @@ class ProcessNotes(Struct):
     heeds_timeouts: bool = False  # see `interrupted`
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
-    asks_aloud: bool = False  # it is known to have the library that tells of its questions about a file's length
     start_ticks: int = 0  # of a restored one; see `start_times`
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
@@ -184,7 +183,7 @@ class ProcessNotes(Struct):
         if self.program_copy:
             self.program_copy.unlink(missing_ok=True)
         self.lost_program = self.program_copy = None
-        self.program, self.vdso_at, self.asks_aloud, self.map_origins = "", 0, False, {}
+        self.program, self.vdso_at, self.map_origins = "", 0, {}
 
     def on_end(self, own_id: int) -> None:
         if parent := self.restored_parent:

@@ -22,7 +22,7 @@ from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import ENDED, JobState, list_position, sortable
 from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
-from ebbtide.store.notices import STOP_FENCE, fence_stopped
+from ebbtide.store.legacy.outside_files import STOP_FENCE
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
@@ -80,24 +80,17 @@ class Catalogue:
 
     def store(self, job: StoredJob) -> Entry:
         """Stores a job, and returns its entry with the new objects counted. The catalogue does not list it yet."""
-        self._fence(job)
         summary = job.entry.summary
         stored_bytes = (summary.stored_bytes or 0) + write_document(self._blobs, job.entry.key, job)
         return structs.replace(job.entry, summary=structs.replace(summary, stored_bytes=stored_bytes))
 
     def store_stopped(self, job: StoredJob) -> None:
         """Stores a job that stays in the record store, in place of its earlier versions."""
-        self._fence(job)
         key = job.entry.key
         keys = [one for one in self._blobs.keys(f"jobs/{job.entry.full_id}/") if _STOPPED.fullmatch(original(one))]
         if key not in keys:
             write_document(self._blobs, key, job)
         self._blobs.delete([one for one in keys if _stop_order(original(one)) < _stop_order(key)])
-
-    def _fence(self, job: StoredJob) -> None:
-        """Comes with the job's document, since every leader tries to store that until it succeeds."""
-        if (record := _record_of(job)).state != "completed" and record.launched_at is not None and not record.stood_at:
-            fence_stopped(self._blobs, job.entry.full_id, record.term + (record.state in ENDED))
 
     def out_of_date(self, keys: Iterable[str], progress: tuple[bool, int]) -> list[str]:
         """The archived copies of a job that is in the records. One that got further shows that those are older."""

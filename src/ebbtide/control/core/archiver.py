@@ -301,8 +301,7 @@ class Archiver:
         loaded = stored.Loaded(stored_job.records)
         job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
         job.log.restore(stored_job.log, job.record.resizes)
-        if entry.last_attempt > job.record.term:
-            job.record.term, job.record.stood_at = entry.last_attempt, None
+        job.record.term = max(job.record.term, entry.last_attempt)
         return job
 
     def _to_archive(self, now: float, job: Job, kind: str = "ended") -> JobToArchive:

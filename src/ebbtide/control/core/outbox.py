@@ -43,13 +43,6 @@ class Adopt(StoreRequest, frozen=True):
     must_be_whole: bool = False  # see `job_events.offers`
 
 
-class Fence(StoreRequest, frozen=True):
-    """Keep a lost machine that wakes from changing the user's files for this attempt, or an earlier one."""
-
-    job: str
-    term: int
-
-
 class Batch(Struct):
     """The output of one step of the core. **A decision is recorded before anyone acts on it.**
 

@@ -87,10 +87,6 @@ class SavedWork:
         """The only attempt whose checkpoints may be recorded. No later one has had tasks."""
         return self._record.unsearched if self.owes_search else self._record.term
 
-    def may_have_passed(self, ref: CheckpointRef) -> bool:
-        """Whether its ranks may have run beyond this checkpoint. No count of iterations shows a step that was cut."""
-        return ref.key != self._record.stood_at and not (ref.final and self._record.state == "completed")
-
     def is_news(self, ref: CheckpointRef) -> bool:
         """The attempt number and the checkpoints are in one record, so an earlier attempt never winds the job back."""
         newest = self._record.failed_ending or self.resume_point
@@ -110,15 +106,12 @@ class SavedWork:
             record.unrestored = None
 
     def turn_to_other(self, broken: Broken) -> CheckpointRef | None:
-        """The resume point cannot be restored. Makes the job's older checkpoint its resume point, if it has one.
-
-        A try of that takes the job's files elsewhere back for good. So a job that has any turns only at a resume.
-        """
+        """The resume point cannot be restored. Makes the job's older checkpoint its resume point, if it has one."""
         record = self._record
-        if len(record.checkpoints) < 2 or (broken.has_outside_files and record.may_give_up != self.resume_point):
+        if len(record.checkpoints) < 2:
             return None
         newest = record.checkpoints.pop()
-        record.may_turn_back = not (broken.has_outside_files or record.unrestored)
+        record.may_turn_back = not record.unrestored
         record.unrestored = record.unrestored or newest
         self.keep_output(newest.iteration, broken.output)
         record.copy = None

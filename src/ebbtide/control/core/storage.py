@@ -92,10 +92,6 @@ class Storage:
         self._next_at = now + min(_REST * (now - began_at), _ROUND_S)
         if isinstance(outcome, Usage):
             self.set_bytes(job, outcome.total_bytes)
-            is_still = job.is_stopped and self._jobs.get(job.id) is job and self._measured[job] == _progress(job)
-            if is_still and outcome.outside_objects > job.record.outside_objects and not job.work.is_final:
-                job.record.outside_objects = outcome.outside_objects
-                job.save()
         else:
             del self._measured[job]
             self._next_at = now + _ROUND_S

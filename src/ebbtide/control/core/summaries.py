@@ -2,6 +2,7 @@
 
 from msgspec import structs
 
+from ebbtide.base.continuing import resume_command
 from ebbtide.control.core import backoff
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.job import Job
@@ -14,6 +15,8 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
     resumes_from = job.work.saved_iteration if job.work.resume_point else None
     at_limit = job.is_stopped and job.limit_reached(now) is not None
     how = _how_to_resume(job.id, record.state, resumes_from, at_limit, job.spec.program is not None)
+    if how and f"`{resume_command(job.id)} --" in (record.error or ""):  # a plain resume would only fail again
+        how = f"{_saved_text(resumes_from)}; its error gives the command that continues it"
     summary = api.JobSummary(
         id=job.id,
         name=job.spec.name,
@@ -77,12 +80,15 @@ def _how_to_resume(
 ) -> str | None:
     if state not in ("suspended", "failed", "cancelled"):
         return None
-    resume = f"`ebbtide resume {id}`" + (" and a higher limit" if at_limit else "")
+    resume = f"`{resume_command(id)}`" + (" and a higher limit" if at_limit else "")
     if saved is None:
-        return f"nothing is saved; start it again with {resume}"
-    amount = "1 iteration" if saved == 1 else f"{saved} iterations"
+        return f"{_saved_text(saved)}; start it again with {resume}"
     otherwise = "" if is_program else f", or with other code or parameters: `ebbtide submit --from {id} ...`"
-    return f"{amount} saved; go on with {resume}{otherwise}"
+    return f"{_saved_text(saved)}; go on with {resume}{otherwise}"
+
+
+def _saved_text(saved: int | None) -> str:
+    return "nothing is saved" if saved is None else "1 iteration saved" if saved == 1 else f"{saved} iterations saved"
 
 
 def _unsavable(job: Job) -> str | None:
@@ -96,7 +102,7 @@ def _reason(job: Job) -> str:
         lines = (job.record.error or "").strip().splitlines()
         # A traceback begins with the place and ends with the cause.
         return " ".join(line[:150] for line in (lines[0], lines[-1])) if len(lines) > 1 else "".join(lines)[:300]
-    return obstacle(job) or job.attempt.stale_files or size_reason(job)
+    return obstacle(job) or size_reason(job)
 
 
 def size_reason(job: Job) -> str:
@@ -123,7 +129,7 @@ def obstacle(job: Job) -> str | None:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.restarts.awaits_checkpoint:
         return (
-            f"it waits for its checkpoint to be copied into the store: {_lack(job)}. "
+            f"it waits for its checkpoint to be copied into the store: {record.last_failure}. "
             f"If that is lost, `ebbtide resume {job.id}` goes on without it"
         )
     if job.work.owes_search:
@@ -155,14 +161,6 @@ def obstacle(job: Job) -> str | None:
     if sizing.declined is not None and job.wanted != job.size:
         return f"its last change was declined, and will be asked again: {sizing.declined}"
     return None
-
-
-def _lack(job: Job) -> str:
-    return (
-        "what it knows of files outside its directory must be there too"
-        if job.has_outside_objects
-        else job.record.last_failure
-    )
 
 
 def _store_trouble(job: Job) -> str:

@@ -4,7 +4,6 @@ A task is one process of the job, either a worker or a coordinator. A worker's t
 slot is freed only when the runtime says that it no longer needs the task, or when the attempt ends; never on a timeout.
 """
 
-import math
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
 from copy import copy
@@ -17,7 +16,7 @@ from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import TaskRecord, TasksRecord
-from ebbtide.protocol.control import Assignment, Blame, Role, TaskOrder
+from ebbtide.protocol.control import Assignment, Blame, FileRules, Role, TaskOrder
 from ebbtide.scheduler.plan import Grant, assign_tasks
 
 _WHY_CHARS = 160  # so that the record of the largest job fits one write, even if every task is lost
@@ -173,11 +172,11 @@ class TaskSet:
             self._free(now, list(self.by_number))
         self.record.unheard_since = None
 
-    def add_unnoted(self, since: float, until: float) -> None:
-        """For later attempts: the job may have changed outside files in this span, and no notice of that is left."""
-        if since < until < math.inf and (since, until) not in self.record.unnoted:
-            self.record.unnoted += ((since, until),)
-            self._save()
+    def set_files(self, rules: FileRules) -> None:
+        """For later attempts, since all the tasks of one must have the same."""
+        assert not self.by_number
+        self.record.files = rules
+        self._save()
 
     def lose(self, number: int, why: str, blame: Blame) -> TaskRecord | None:
         """Marks a task as lost, and returns it if it was not before. It keeps its slot until it is freed."""
@@ -271,14 +270,14 @@ class TaskSet:
         for number, task in self.by_number.items():
             if task.lost is None:
                 self._agents.order(
-                    task.machine, TaskOrder(self._full_id, attempt, number, task.role, self.record.unnoted)
+                    task.machine, TaskOrder(self._full_id, attempt, number, task.role, self.record.files)
                 )
 
     def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
         if number not in self.by_number:
             self._own_tables()
             self.by_number[number] = TaskRecord(machine, role, assignment)
-            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role, self.record.unnoted))
+            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role, self.record.files))
 
     def _free(self, now: float, numbers: Iterable[int]) -> None:
         self._meter(now)

@@ -20,6 +20,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import edits
 from ebbtide.control.core.records import UserRecord
+from ebbtide.directory.shared_folder import is_read_only
 from ebbtide.job.spec import JobSpec
 from ebbtide.protocol import api
 from ebbtide.scheduler.ledger_records import Machine, State
@@ -55,7 +56,8 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
     request, origin, save_s = core.keys.request_of(job), job.submitted.origin, job.context.save_every_s
     return api.JobStatus(
         **structs.asdict(summary(core, now, job)),
-        spec=job.spec,
+        spec=structs.replace(job.spec, folders=job.files.folders, unsaved=list(job.files.unsaved)),
+        is_read_only=is_read_only(job.files.folders, job.spec.blocks, job.context.shared),
         term=job.record.term,
         phase=job.attempt.phase,
         machines=dict(job.tasks.member_slots),

@@ -14,7 +14,7 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core.job import Job
 from ebbtide.directory.attempts import attempts_in, remove_attempts
-from ebbtide.directory.shared_folder import ELSEWHERE_FOLDER, SharedFolder
+from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.store.blobs import Blobs, BlobsError, is_key
 
 _EVERY_S = 2.0
@@ -49,20 +49,13 @@ async def keep_tidy(
 def _list(root: Path) -> dict[str, list[int]]:
     root.mkdir(0o700, parents=True, exist_ok=True)
     folders = [folder for folder in root.iterdir() if folder.is_dir() and is_key(folder.name)]
-    return {
-        folder.name: [number for one in (folder, *folder.glob(ELSEWHERE_FOLDER)) for number in attempts_in(one)]
-        for folder in folders
-    }
+    return {folder.name: attempts_in(folder) for folder in folders}
 
 
 def _remove(folder: Path, last_attempt: int, is_over: bool) -> None:
-    """A job that may be resumed keeps the records from which its writes elsewhere would then be undone."""
+    """A job that may be resumed keeps what else an earlier release has put there: old versions of outside files."""
     remove_attempts(folder, last_attempt + 1)
     if is_over:
         remove_tree(folder)
-    elif not any(folder.glob(f"{ELSEWHERE_FOLDER}/*/*/*/*")):
-        with suppress(OSError):  # it has just been resumed
-            remove_attempts(folder / ELSEWHERE_FOLDER, last_attempt + 1)
-            (folder / ELSEWHERE_FOLDER).rmdir()
-        with suppress(OSError):
-            folder.rmdir()
+    with suppress(OSError):  # it has just been resumed
+        folder.rmdir()

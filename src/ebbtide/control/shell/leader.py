@@ -74,6 +74,7 @@ class LeaderTerm:
             settings.tuning,
             settings.speed,
             shared=shared,
+            unsaved=settings.unsaved,
             isolation=settings.whole_isolation,
         )
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())

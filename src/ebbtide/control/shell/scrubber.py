@@ -21,9 +21,9 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.edits import EditedFile
+from ebbtide.store.legacy.outside_files import RemovedFile
 from ebbtide.store.mapped_files import PACKS, scrub_entries
 from ebbtide.store.redundancy import DamagedError, original, read_document
-from ebbtide.store.removed_files import RemovedFile
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.tree import Root, Tree
 

@@ -66,7 +66,7 @@ struct box {
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
     _Atomic uint32_t home;                 /* its worker's CPU plus 1, if the rank may roam */
-    _Atomic uint32_t heard, stamped;       /* ../port.py explains these, at `stamp` */
+    uint32_t unused[2];                    /* the saved ranks of an earlier release still write here */
     _Alignas(CACHE_LINE) struct seat seat; /* of the CPU that has this box's number */
     _Alignas(256) uint64_t partners[MAX_RANKS / 64];
 };
@@ -81,7 +81,6 @@ struct segment {
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
-_Static_assert(offsetof(struct box, heard) == 628, "formats.py relies on this");
 _Static_assert(offsetof(struct box, allowed_work_ns) == 200, "formats.py relies on this");
 _Static_assert(offsetof(struct box, home) == 624 && offsetof(struct box, seat) == 640, "formats.py relies on this");
 _Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");

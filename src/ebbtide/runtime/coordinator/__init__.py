@@ -38,7 +38,7 @@ The other modules
     edits.py         at which boundary the job takes each edit that `ebbtide put` has sent
     fences.py        the exchanges in which all ranks wait for each other, such as PMI's
     program.py       whether an MPI program gets anywhere, and its exit status
-    file_checks.py   whether a rank that fails or waits has missed another rank's file
+    last_output.py   has the workers store their last output before the job's failure is reported
     notices.py       saves before a preempted machine ends, or gives up a save that would hold the job on it
     limit.py         the job's limit on time or cost, while no controller enforces it
     meter.py         turns the workers' timings into input for the performance model

@@ -36,8 +36,6 @@ class Attempt:
         self.loss: str | None = None  # as in `peer.Failed`
         self.lacks_upload = False  # likewise
         self.is_untraced = False  # as in `JobReport`
-        self.stale_files: list[str] = []  # as in `peer.Done`
-        self.first_makers: dict[bytes, int] = {}  # as in `peer.FirstMaker`
         self.directive: Directive | None = None
         self.unfetched: list[CheckpointRef] = []  # the manifests that it begins from: the saved one, then a copy's
         self.created_at = self.directive_heard_at = now

@@ -68,7 +68,6 @@ class Succession:
             eligible_s=attempt.claim.eligible_s(now),
             placement=attempt.holds.placement_number,
             fence=attempt.fences.number,
-            first_makers=attempt.first_makers,
             unsavable=attempt.holds.unsavable,
             edits_sent=attempt.edits.sent,
             edits_unrecorded=attempt.edits.unrecorded,
@@ -91,7 +90,6 @@ class Succession:
         attempt.meter.restore(state.model)
         attempt.claim.restore(now + state.eligible_s)
         attempt.holds.placement_number, attempt.fences.number = state.placement, state.fence
-        attempt.first_makers = dict(state.first_makers)
         early, self._early = self._early, []
         return early
 

@@ -1,1 +1,1 @@
-"""Reads the files that releases 0.4.0 and 0.5.0 stored, so that they can still be fetched. This code is frozen."""
+"""Reads what earlier releases stored of jobs' files, so that they can still be fetched. This code is frozen."""

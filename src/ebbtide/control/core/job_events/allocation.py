@@ -90,8 +90,6 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         job.next_attempt(now, Event.ROLL_BACK, "its machines have come")
     record, had_tasks, before, claim_facts = job.record, job.has_tasks, job.size, _claim_facts(job, now)
     record.only_saves |= bool(record.failing)
-    if not had_tasks:
-        inherit_unnoted(job, job)
     assignment = job.tasks.assign(now, record.term, grant)
     job.log.listen_to(job.tasks.machines())
     job.outbox.note(
@@ -133,15 +131,6 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
     record.copy = record.restore_copy  # a released one belongs to a history that this attempt replaces
     what = f"only saves {begins}" if record.only_saves else f"begins from {begins} on {grant.size} workers"
     job.log.event(now, "start", f"attempt {record.term} {what}")
-
-
-def inherit_unnoted(job: Job, source: Job) -> None:
-    """The job goes on with the work of `source`, which may have run on since a backup, if the store is a copy."""
-    record = source.record
-    for span in source.tasks.record.unnoted:
-        job.tasks.add_unnoted(*span)
-    if (record.saved_at or not record.checkpoints) and not source.work.is_final:
-        job.tasks.add_unnoted(record.saved_at or source.submitted.submitted_at, job.context.store.copied_at)
 
 
 def save_copy(job: Job, now: float, holder: str) -> None:

@@ -10,7 +10,6 @@ from ebbtide.control.core.job_events import allocation, reports, stops
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.store_requests import Failed
-from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import JobState
 from ebbtide.protocol.control import Blame, Broken, CopyRef, Loss, TaskStatus
@@ -79,7 +78,6 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
     job.work.keep_output(loss.iteration, loss.output)
     job.set_checkpoints_aside("older_release")
     job.log.drop_older_output(now)
-    job.tasks.add_unnoted(job.submitted.submitted_at, now)
     _try_again(job, now, f"it starts again, because {loss.what[:TEXT_CHARS]}")
 
 
@@ -99,9 +97,6 @@ def roll_back(job: Job, now: float) -> None:
     if not (broken.damaged or is_saving_copy) and (limit := job.limit_reached(now)):
         job.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
         stops.stop(job, now, "limit", save=False)
-        return
-    if broken.clash:
-        _share_files(job, now, broken)
         return
     lost = sorted(job.tasks.lost().items(), key=lambda item: item[1].blame != "job")
     losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
@@ -163,7 +158,7 @@ def end_wait(job: Job) -> None:
 
 def found_without_records(job: Job, now: float, ended: Mapping[str, JobState]) -> None:
     """The job is as it was when it was suspended. It may have been resumed since, and no attempt's number may recur."""
-    job.record.term, job.record.stood_at = job.record.term + _UNRECORDED_ATTEMPTS, None
+    job.record.term += _UNRECORDED_ATTEMPTS
     job.log.event(now, "adopt", "its records were lost, and have been taken from the checkpoint store")
     job.save()
     for other in job.record.awaits:
@@ -213,12 +208,8 @@ def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
     """After a few, the job turns from its copy to its checkpoint, and then to its other one."""
     record = job.record
     record.failed_restores += 1
-    if record.failed_restores >= backoff.MOST_FAILED_RESTORES:
-        if newer := job.work.turn_back():
-            job.outbox.note("turned_to", job=job.id, **structs.asdict(newer))
-        elif len(record.checkpoints) > 1:
-            record.may_give_up, older = record.restore, record.checkpoints[0].iteration
-            job.log.event(now, "rollback", f"if a resume fails likewise, it and its files go back to iteration {older}")
+    if record.failed_restores >= backoff.MOST_FAILED_RESTORES and (newer := job.work.turn_back()):
+        job.outbox.note("turned_to", job=job.id, **structs.asdict(newer))
     if record.failed_restores != backoff.RESTORE_TRIES:
         return
     tried = f"of iteration {record.iteration} could not be restored in {backoff.RESTORE_TRIES} attempts"
@@ -234,27 +225,6 @@ def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:
 def _lose_copy(job: Job, copy: CopyRef) -> None:
     job.outbox.note("copy_lost", job=job.id, key=copy.ref.key)
     job.work.lose_copy()
-
-
-def _share_files(job: Job, now: float, broken: Broken) -> None:
-    """A rank has needed another rank's file. No checkpoint is affected, since each is checked before it is stored.
-
-    In a shared directory, that can only be a file of which several ranks had written parts of their own. Nothing
-    but a run from the start gives it whole.
-    """
-    record, cause = job.record, broken.cause[:TEXT_CHARS]
-    if job.context.shared is None:
-        fail(job, now, f"{cause}, {NO_SHARED_FOLDER}")
-    elif record.shares_files and record.restore == job.submitted.origin and record.restore_copy is None:
-        fail(job, now, f"{cause}, but the job that it starts from has that file only in parts")
-    else:
-        if record.shares_files:
-            job.work.keep_output(job.work.saved_iteration, broken.output)
-            job.set_checkpoints_aside("file_in_parts")
-        what = "starts again, to write it whole" if record.shares_files else "goes on in one shared directory"
-        record.shares_files = True
-        record.rollbacks += record.term_began_at is not None
-        _try_again(job, now, f"{cause}, so the job {what}")
 
 
 def _try_again(job: Job, now: float, cause: str) -> None:

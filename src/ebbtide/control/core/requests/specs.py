@@ -2,16 +2,19 @@
 
 import math
 import re
+from collections.abc import Sequence
 
 import msgspec
 from msgspec import structs
 
 from ebbtide.autoscale.registry import make_policy
+from ebbtide.base import unsaved
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.requests.refusals import (
     ConflictError,
     InvalidError,
 )
+from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
 from ebbtide.job.environment import check_environment
 from ebbtide.job.spec import (
     MAX_BLOCKS,
@@ -26,7 +29,9 @@ from ebbtide.protocol.api import (
     MAX_SPEC_BYTES,
     Environment,
     LimitsChange,
+    Resume,
 )
+from ebbtide.protocol.control import FileRules
 from ebbtide.scheduler.plan import Ground
 
 MAX_NAME_CHARS = 100
@@ -68,6 +73,25 @@ def check_variables_and_packages(environment: Environment) -> None:
         raise InvalidError(str(error)) from None
     if len(msgspec.msgpack.encode([environment.chosen, environment.packages, environment.remarks])) > MAX_SPEC_BYTES:
         raise InvalidError(f"the names of a job's packages and variables may take {MAX_SPEC_BYTES} bytes")
+
+
+def check_file_rules(rules: FileRules, shared: SharedFolder | None, reserved: Sequence[str]) -> None:
+    if rules.folders == "one" and shared is None:
+        raise InvalidError(f"with `--folders one` all ranks have the same directory, {NO_SHARED_FOLDER}")
+    try:
+        unsaved.check(rules.unsaved, reserved)
+    except ValueError as error:
+        raise InvalidError(str(error)) from None
+
+
+def changed_file_rules(job: Job, change: Resume) -> FileRules:
+    old = job.files
+    rules = FileRules(change.folders or old.folders, tuple(dict.fromkeys(old.unsaved + change.unsaved)))
+    if rules != old:
+        check_file_rules(rules, job.context.shared, job.context.isolation.hidden)
+        if job.has_tasks:
+            raise ConflictError(f"job {job.id} has workers; suspend it before you change its folders or unsaved paths")
+    return rules
 
 
 def changed_limits(job: Job, change: LimitsChange) -> Limits:

@@ -32,10 +32,10 @@ from ebbtide.store.blobs import BlobsError, Buffer, DirectorySpec, MissingBlobEr
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.legacy.files import StoredFiles, list_files
+from ebbtide.store.legacy.outside_files import removed_to_fetch
 from ebbtide.store.marks import check_mark
 from ebbtide.store.printed import find_unsaved
 from ebbtide.store.redundancy import DamagedError
-from ebbtide.store.removed_files import removed_to_fetch
 from ebbtide.store.streamed_input import mark_cut, store_piece
 from ebbtide.store.trees import SavedTree, files_to_fetch
 

@@ -228,10 +228,9 @@ async def _copy_origin(
         damage = None
         for ref in candidates:
             stopped = _goes_straight_to_result(submission, source, ref)
-            ran_on = source.full_id if source.work.may_have_passed(ref) else None
             try:
                 blobs, variables = call.leader.resources.blobs, submission.spec.variables
-                return copy_states(blobs, ref, job, upload, stopped, variables, ran_on, not source.is_stopped), damage
+                return copy_states(blobs, ref, job, upload, stopped, variables), damage
             except OlderFilesError as error:
                 raise ConflictError(str(error)) from None
             except DamagedError as error:

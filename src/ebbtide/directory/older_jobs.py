@@ -1,0 +1,61 @@
+"""Stops a job by name whose checkpoint relies on something that an earlier release did for it."""
+
+import os
+import stat
+from collections.abc import Iterable, Sequence
+
+from ebbtide.base.continuing import go_on_with
+from ebbtide.base.unsaved import as_pattern, covers
+from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
+from ebbtide.store.blobs import Blobs
+from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.legacy import outside_files
+from ebbtide.store.trees import SavedTree
+
+_MOST_NAMED = 8
+
+
+def check_outside_files(blobs: Blobs, job: str, trees: Sequence[SavedTree], unsaved: Sequence[str]) -> None:
+    """No rollback or move follows those files any longer, so the job's owner must accept that."""
+
+    def still_saved(paths: Iterable[bytes]) -> list[str]:
+        return [path for path in map(os.fsdecode, paths) if not any(covers(one, path) for one in unsaved)]
+
+    unsettled = still_saved(outside_files.unsettled(blobs, job, trees))
+    if not (paths := sorted({*unsettled, *still_saved(outside_files.changed(blobs, trees))})):
+        return
+    named = unsettled or paths
+    names = ", ".join(map(as_pattern, named[:_MOST_NAMED])) + " and more" * (len(named) > _MOST_NAMED)
+    while len(paths := _outermost(paths)) > _MOST_NAMED:
+        deepest = max(path.count("/") for path in paths)
+        paths = [os.path.dirname(path) if path.count("/") == deepest else path for path in paths]
+    command = go_on_with(job, *(word for path in paths for word in ("--unsaved", as_pattern(path))))
+    if not unsettled:
+        raise CannotKeepFiles(
+            f"under an earlier release the job has changed {names}, outside its directory. Such files are no longer "
+            f"rolled back.\nIf they need not be, {command}"
+        )
+    raise CannotKeepFiles(
+        f"under an earlier release the job has changed {names}, outside its directory, and those changes were still "
+        f"to be undone. `ebbtide result --files` fetches any that it has removed into {outside_files.FETCHED_AS}.\n"
+        f"Put them back as they were at its last save, and {command}"
+    )
+
+
+def _outermost(paths: Sequence[str]) -> list[str]:
+    kept: list[str] = []
+    for path in sorted(set(paths), key=lambda path: path.split("/")):
+        if not (kept and path.startswith(kept[-1].rstrip("/") + "/")):
+            kept.append(path)
+    return kept
+
+
+def check_unwritten(reader: ChunkReader, job: str, trees: Iterable[SavedTree]) -> None:
+    """That release gave each rank a tree, and noticed if one needed another's file. Now only the owner can say."""
+    written = (entry for tree in trees if tree.uses for entry in tree.results(reader) if not stat.S_ISDIR(entry.mode))
+    if entry := next(written, None):
+        raise CannotKeepFiles(
+            f"the job has written {as_pattern(os.fsdecode(os.path.basename(entry.path)))!r}, {NO_SHARED_FOLDER}.\n"
+            f"If no rank reads what another writes, {go_on_with(job, '--folders', 'each')}"
+        )

@@ -1,0 +1,113 @@
+"""Whether ranks have one directory, one each, or read-only copies, and the stops that ask the job's owner."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+from ebbtide.directory.errors import CannotKeepFiles
+from tests.directory.rig import Job
+
+BOTH_COMMANDS = r"(?s)(?=.*`ebbtide resume job --folders each`)(?=.*`ebbtide resume job --folders one`)"
+
+
+def python_job(tmp_path, mode="unsaid", **site):
+    return Job(tmp_path, mode, shipped={"table": b"old"}, is_python_job=True, **site)
+
+
+SECOND_WRITES = {
+    "writing it anew": lambda rank: rank.write("table", b"new"),
+    "overwriting a part": lambda rank: rank.overwrite("table", b"x"),
+    "cutting it": lambda rank: rank.truncate("table", 1),
+    "renaming another over it": lambda rank: (rank.write("draft", b"new"), rank.rename("draft", "table")),
+}
+
+
+@pytest.mark.parametrize("first", ["write", "append"])
+@pytest.mark.parametrize("second", SECOND_WRITES)
+def test_a_python_job_stops_before_a_block_spoils_what_another_has_written(tmp_path, first, second):
+    job = python_job(tmp_path)
+    getattr(job.ranks[0], first)("table", b"rank 0")
+    written = job.ranks[0].read("table")
+    with pytest.raises(CannotKeepFiles, match=BOTH_COMMANDS + "blocks 0 and 1 both write 'table'"):
+        SECOND_WRITES[second](job.ranks[1])
+    assert job.ranks[0].read("table") == written
+
+
+@pytest.mark.parametrize("then", [lambda rank: rank.remove("log"), lambda rank: rank.write("log", b"")])
+def test_blocks_may_append_to_one_log_but_not_use_it_as_a_scratch_file(tmp_path, then):
+    job = python_job(tmp_path)
+    for rank in 0, 1, 2, 0:
+        job.ranks[rank].append("log", b"%d" % rank)
+    assert job.ranks[0].read("log") == b"0120"
+    with pytest.raises(CannotKeepFiles, match="both write 'log'"):
+        then(job.ranks[0])
+
+
+def test_a_block_may_open_read_and_remove_what_only_another_has_written(tmp_path):
+    job = python_job(tmp_path)
+    job.ranks[1].write("part", b"1")
+    job.move(1)
+    job.ranks[1].write("part", b"2")
+    os.close(job.ranks[0].open("part", os.O_RDWR))
+    assert job.ranks[0].read("part") == b"2"
+    job.ranks[0].remove("part")
+
+
+@pytest.mark.parametrize("site", [{"mode": "shared"}, {"mode": "private"}, {"is_python_job": False}], ids=str)
+def test_a_program_and_a_job_that_has_chosen_do_not_stop(tmp_path, site):
+    job = Job(tmp_path, **{"mode": "unsaid", "is_python_job": True} | site)
+    for rank in 0, 1:
+        job.ranks[rank].write("table", b"%d" % rank)
+    assert job.ranks[0].read("table") == (b"0" if site.get("mode") == "private" else b"1")
+
+
+def resumed(job, **site):
+    job.site |= site
+    job.restart()
+    return job
+
+
+def test_a_job_with_one_directory_may_go_on_with_a_copy_for_each_rank(tmp_path):
+    job = python_job(tmp_path)
+    job.ranks[0].write("mesh", b"common")
+    job.save()
+    resumed(job, folders="each").ranks[1].append("mesh", b" and mine")
+    job.save()
+    assert job.fetch() == {"mesh": b"common", "mesh.rank-1": b"common and mine"}
+
+
+def test_ranks_directories_become_one_with_no_flag_only_if_no_name_has_two_versions(tmp_path):
+    job = python_job(tmp_path, "private")
+    for rank, calls in job.ranks.items():
+        calls.write(f"part-{rank}", b"%d" % rank)
+        calls.write("alike", b"same")
+    job.save()
+    assert resumed(job, folders=None).ranks[0].list() == ["alike", "part-0", "part-1", "part-2", "table"]
+
+    for rank, calls in resumed(job, folders="each").ranks.items():
+        calls.write("log.txt", b"%d" % rank)
+    job.ranks[0].write("log.rank-1.txt", b"the job's own")
+    job.save()
+    fetched = job.fetch()
+    with pytest.raises(CannotKeepFiles, match=BOTH_COMMANDS + "ranks 0 and 1 have each written 'log.txt'"):
+        resumed(job, folders=None)
+    resumed(job, folders="one").save()
+    assert job.fetch() == fetched
+
+
+@pytest.mark.parametrize(("folders", "links"), [(None, 4), ("each", 1)])
+def test_only_read_only_directories_share_a_machines_copy_of_a_large_file(tmp_path, folders, links):
+    job = Job(tmp_path, shipped={"mesh": bytes(5 << 20)}, has_shared=False, folders=folders)
+    assert job.workers[0].site.is_read_only == (folders is None)
+    assert Path(job.ranks[0].cwd, "mesh").stat().st_nlink == links
+
+
+def test_a_lone_rank_needs_neither_a_shared_folder_nor_a_flag(tmp_path):
+    job = Job(tmp_path, "unsaid", ranks=1, has_shared=False)
+    assert not job.workers[0].site.is_read_only
+
+
+def test_each_later_attempt_leaves_its_number_in_the_store(tmp_path):
+    (job := Job(tmp_path, "private")).restart()
+    assert job.store.blobs.keys("jobs/job/begun/") == ["jobs/job/begun/2"]
