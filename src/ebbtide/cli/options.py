@@ -212,6 +212,12 @@ folders_option = click.option(
     type=click.Choice(get_args(Folders)),
     help="Whether its ranks have one directory, or one each that no other rank sees. [default: one]",
 )
+own_option = click.option(
+    "--own",
+    multiple=True,
+    metavar="FOLDER",
+    help="Another folder that the job changes. It is shipped, saved and returned like the job's directory. Repeatable.",
+)
 unsaved_option = click.option(
     "--unsaved",
     multiple=True,

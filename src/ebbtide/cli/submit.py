@@ -20,6 +20,7 @@ from ebbtide.cli.options import (
     json_option,
     max_cost_option,
     max_time_option,
+    own_option,
     params_option,
     policy_options_option,
     priority_option,
@@ -80,6 +81,7 @@ _JOB_OPTIONS = [
     click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
     folders_option,
+    own_option,
     unsaved_option,
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]
@@ -141,6 +143,7 @@ def submit(
         raise click.UsageError("give --parsable or --json, not both")
     config = load_job_config(target)
     given["include"] = [*config.include, *given["include"]]
+    given["own"] = [*config.own, *given["own"]]
     given["unsaved"] = [*config.unsaved, *given["unsaved"]]
     given["after"] = [*config.after, *given["after"]]
     for table in ("params", "policy_options", "env"):

@@ -51,10 +51,12 @@ def new_edit(transport: Transport, job: str, spec: JobSpec, files: Files) -> New
 def _name_in_job(spec: JobSpec, path: Path) -> str:
     """A file in the folder that the job was submitted from keeps its place there. Any other has the name as typed."""
     real = path.resolve() if path.name in ("", "..") else path.parent.resolve() / path.name
-    for folder in spec.program.directory if spec.program else ():
+    for folder in spec.directory_names:
         for known in (Path(os.path.abspath(path)), real) if ".." not in path.parts else (real,):
             if known.is_relative_to(folder):
                 return str(known.relative_to(folder))
+    if any(real.is_relative_to(folder) for folder in spec.own):
+        return str(real)
     if path.is_absolute() or ".." in path.parts:
         raise ClientError(f"{path} is not in the job's directory or in a folder that it owns; name it with --as")
     return str(path)

@@ -25,6 +25,7 @@ from ebbtide.client.variables import check_replaced
 from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
+from ebbtide.job.loading import own_folders
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.job.params import pack, same
@@ -79,6 +80,7 @@ class JobConfig(Struct, frozen=True):
     include: list[str] = []  # further files to ship, within the folder of the target
     folders: Folders | None = None  # whether the ranks have "one" directory, or one "each"
     unsaved: list[str] = []  # what it may change outside its directory, with no rollback
+    own: list[str] = []  # further folders that go with the job, which may change them
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
     env: dict[str, str | int | float] = {}  # variables to set over the submitter's own
@@ -91,8 +93,9 @@ def load_job_config(target: str) -> JobConfig:
     config = _checked(read_toml(Path(target), JobConfig))
     _check_env_table(target, config.env)
     config = structs.replace(config, unsaved=unsaved.absolute(config.unsaved, os.path.dirname(target)))
+    beside = partial(os.path.join, os.path.dirname(target))
+    config = structs.replace(config, own=[beside(os.path.expanduser(folder)) for folder in config.own])
     if config.command:
-        beside = partial(os.path.join, os.path.dirname(target))
         stdin = config.stdin and beside(config.stdin)
         return structs.replace(config, directory=beside(config.directory or "."), stdin=stdin)
     if config.python and os.path.exists(python := os.path.join(os.path.dirname(target) or ".", config.python)):
@@ -190,7 +193,10 @@ def prepare(
     python = None if config.python is None else own_python(config.python)
     optional = params.keys() - config.params.keys()
     target, interpreter = as_file(config.target), python.path if python else sys.executable
-    chosen, built = first_build.build(target, config.include, params, optional, given, interpreter, planning, paths)
+    own = own_folders.as_typed(config.own)
+    chosen, built = first_build.build(
+        target, config.include, params, optional, given, interpreter, planning, paths, own
+    )
     entry, blocks = built.project.entry, built.blocks
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
@@ -226,8 +232,10 @@ def _prepare_program(
 ) -> api.Submission:
     if not config.workers or config.workers > MAX_RANKS:
         raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
-    directory = config.directory or "."
-    program, files = plan_program(command, directory, config.include, config.stdin, environment.variables, planning)
+    directory, own = config.directory or ".", own_folders.as_typed(config.own)
+    program, files = plan_program(
+        command, directory, config.include, config.stdin, environment.variables, planning, own
+    )
     spec = structs.replace(_spec(config, config.workers), program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)
@@ -256,6 +264,7 @@ def _spec(config: JobConfig, blocks: int) -> JobSpec:
         limits=_limits(config, blocks),
         policy=config.policy or DEFAULT_POLICY,
         policy_options=config.policy_options,
+        own=list(map(str, own_folders.real_paths(own_folders.as_typed(config.own)))),
         threads=config.threads or 1,
         folders=config.folders,
         unsaved=unsaved.absolute(config.unsaved),

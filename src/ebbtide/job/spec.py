@@ -82,6 +82,7 @@ class JobSpec(Struct, frozen=True):
     # A Python job's `Program.directory`, real path first. `entry` and the places of `import_folders` start there. It is
     # empty in older jobs, whose bundles are not whole folders by their real paths.
     directory: list[str] = []
+    own: list[str] = []  # the real paths of further folders that the bundle has, and that the job may change
     folders: Folders | None = None  # by default one, which is read-only if the cluster has no shared folder
     unsaved: list[str] = []  # absolute paths or patterns that the job may change, with no rollback
 

@@ -54,11 +54,12 @@ def build(
     python: str = sys.executable,
     planning: Callable[..., Plan] = operator.call,
     unsaved: Sequence[str] = (),
+    own: Sequence[Path] = (),
 ) -> tuple[Plan, BuildReport]:
     """Also returns the files to ship. See `Order` for the arguments."""
     variables = {**variables, **python_path(variables)}
     project = find_project(target, [entry for entry in variables.get("PYTHONPATH", "").split(os.pathsep) if entry])
-    chosen = planning(Project.plan, project, include)
+    chosen = planning(Project.plan, project, include, own)
     order = Order(project, project.places(chosen), dict(params), set(optional), variables, python, list(unsaved))
     with exiting_on_termination(), ExitStack() as cleanup:
         scratch = Path(tempfile.mkdtemp(prefix=HELD_PREFIX, dir=visible_temporary())).resolve()
