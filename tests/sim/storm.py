@@ -6,6 +6,8 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
+from ebbtide.protocol import peer
+from ebbtide.runtime.actions import Send, StorePart
 from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES
 from tests.sim.faults import COPY_KINDS, KINDS
 from tests.sim.judge import Violation
@@ -17,6 +19,7 @@ STORM_S = 14.0
 POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa")
 SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
 MODELS = ("python", "python", "state only", "program", "program")
+PASSED_ON = "an upload is passed on"
 REQUESTS = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
@@ -30,6 +33,7 @@ class Outcome:
     chatty: bool
     sharing: bool
     copying: bool
+    slow_store: bool
 
     @property
     def fingerprint(self):
@@ -37,11 +41,11 @@ class Outcome:
 
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
-        command += " --copying" * self.copying
+        command += " --copying" * self.copying + " --slow-store" * self.slow_store
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False, copying=False):
+def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_store=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     models, (step, party) = draw.sample(MODELS, 3), AIMS[seed % len(AIMS)]
@@ -61,6 +65,8 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False):
             world.aims.arm(CROSSING, draw.choice(CROSSING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
         if copying:
             _threaten_copies(world, draw)
+        if slow_store:
+            _slow_the_store(world)
         try:
             world.finish()
         except Violation as violation:
@@ -68,7 +74,8 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False):
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, chatty, sharing, copying)
+    kind = chatty, sharing, copying, slow_store
+    return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, *kind)
 
 
 def _order_work(world, draw, step, fierce, policies):
@@ -135,3 +142,28 @@ def _threaten_copies(world, draw):
     world.aims.arm(*COPY_AIMS[world.seed % len(COPY_AIMS)], chance=0.5, crash=draw.random() < 0.7)
     for kind in draw.choices((*COPY_KINDS, "crash_machine", "restart_agent", "pause_machine"), k=draw.randint(1, 4)):
         world.kernel.after(BOOT_S[1] / world.setup.speed + draw.uniform(2, STORM_S), world.faults.strike, kind)
+
+
+def _slow_the_store(world):
+    """Adds a job whose machines are drained again and again, and strikes some of the uploads that are passed on."""
+    draw = random.Random(f"store {world.seed}")
+
+    def watch(task, action):
+        if isinstance(action, StorePart) and not action.is_inherited:
+            task.upload_s, task.files_s = draw.choice((0, 4, 10)) * draw.random(), draw.choice((0, 0, 0, 2))
+        elif isinstance(action, Send) and isinstance(action.message, peer.PassOnRanks):
+            world.marks[PASSED_ON] += 1
+            if draw.random() < 0.2:
+                kind = draw.choice(("crash_task", "crash_machine", "pause_machine"))
+                world.kernel.after(draw.uniform(0, 0.02), world.faults.strike, kind)
+
+    def drain(job):
+        if machines := [task.host for task in world.tasks(job)]:
+            world.client.ask("drain", draw.choice(machines))
+
+    def plan(job):
+        for _ in range(4):
+            world.client.later(BOOT_S[1] / world.setup.speed + draw.uniform(0, 40), drain, job)
+
+    world.ground.watchers.append(watch)
+    world.client.later(0, lambda: world.client.submit(6, 80, draw.randint(2, 4), then=plan))

@@ -14,7 +14,7 @@ from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES, STEPS, m
 from tests.sim.faults import COPY_KINDS, KINDS
 from tests.sim.owners import STORIES
 from tests.sim.ring import Ring
-from tests.sim.storm import play
+from tests.sim.storm import PASSED_ON, play
 
 MOST_TRIES = 30
 FOUND_BUGS = (
@@ -70,6 +70,11 @@ def test_jobs_that_make_fast_copies_survive_every_fault_of_those():
         if not (unseen := unseen - marks_of(seed, copying=True).keys()) and seed >= 15:
             break
     assert not unseen
+
+
+@pytest.mark.parametrize("copying", [False, True])
+def test_uploads_are_passed_on_amid_faults(copying):
+    assert sum(marks_of(seed, copying=copying, slow_store=True)[PASSED_ON] for seed in range(10))
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)
