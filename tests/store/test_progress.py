@@ -7,12 +7,14 @@ from ebbtide.launcher.interface import RankCopy
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import TaskOrder
 from ebbtide.runtime.actions import SendPayload, StorePart
+from ebbtide.runtime.store_settings import open_store
 from ebbtide.runtime.worker.checkpoints import PartWriter
 from ebbtide.runtime.worker.uploads import Uploads
 from ebbtide.snapshot.image import PAGE_BYTES
+from ebbtide.store import directory
 from ebbtide.store.blobs import StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft
-from ebbtide.store.chunks import CHUNK_BYTES
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, put_if_room
 from ebbtide.store.images import StoredImage
 from tests.sim.tasks import MemoryBlobs
 from tests.store.test_images import noise, rank_of
@@ -61,3 +63,8 @@ def test_an_heir_goes_on_where_the_upload_stopped(is_state, then, fails_first):
     # The fourth chunk may still have been on its way.
     assert len(chunks) in ([CHUNKS] if fails_first else [CHUNKS - 4, CHUNKS - 3])
     assert all(key in blobs.objects for key in head.written.chunks)
+
+
+def test_an_upload_with_no_progress_goes_through_the_store_as_a_task_opens_it(tmp_path):
+    blobs, data = open_store(directory.create(tmp_path)), bytes(3 * CHUNK_BYTES)
+    assert ChunkReader(blobs).read(put_if_room(blobs, "stream", [data])) == data

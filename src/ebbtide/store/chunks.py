@@ -30,6 +30,7 @@ from numpy.typing import NDArray
 
 from ebbtide.base.memory import in_groups
 from ebbtide.store.blobs import UPLOADS_AT_ONCE, Blobs, BlobsError, Buffer, MissingBlobError, Objects, StoreFullError
+from ebbtide.store.progress import Progress
 from ebbtide.store.redundancy import DamagedError
 
 PAGE_BYTES = 256 << 10
@@ -136,8 +137,8 @@ def put_if_room(blobs: Blobs, key: str, parts: Sequence[Buffer]) -> Span:
     space = blobs.space() if size > 4 * CHUNK_BYTES else None
     if space and space.writable_bytes is not None and size > space.writable_bytes:
         raise StoreFullError(f"it has no room for {size >> 20} MiB")
-    if size > 2 * CHUNK_BYTES and (key_for := getattr(blobs, "key_for", None)):  # see progress.py
-        key = key_for(key, parts)
+    if size > 2 * CHUNK_BYTES and isinstance(progress := getattr(blobs, "progress", None), Progress):
+        key = progress.key_for(key, parts)
     return put_chunked(blobs, key, parts)
 
 

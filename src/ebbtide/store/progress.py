@@ -58,17 +58,17 @@ class Progress:
 
 
 class ResumingBlobs:
-    """The store as one upload sees it. `chunks.put_if_room` asks it for the key of each long stream."""
+    """The store as one upload sees it. `chunks.put_if_room` asks its `progress` for the key of each long stream."""
 
     def __init__(self, blobs: Blobs, progress: Progress) -> None:
-        self._blobs, self._progress, self.key_for = blobs, progress, progress.key_for
+        self._blobs, self.progress = blobs, progress
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._blobs, name)
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
-        self._progress.write(key, lambda: self._blobs.put(key, parts))
+        self.progress.write(key, lambda: self._blobs.put(key, parts))
 
     def delete(self, keys: Sequence[str]) -> None:
-        if self._progress.begin_again():
+        if self.progress.begin_again():
             self._blobs.delete(keys)
