@@ -17,6 +17,7 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
+from ebbtide.store.files import KEPT_FOLDER
 from tests.conftest import eventually, quick_cluster
 from tests.launcher.rig import BIN
 from tests.programs import drawn_links
@@ -82,7 +83,7 @@ def contents(folder):
             return found.st_mode, found.st_nlink, path.read_bytes()
         return found.st_mode, path.is_symlink() and os.readlink(path)
 
-    return {path.relative_to(folder): describe(path) for path in folder.rglob("*")}
+    return {path.relative_to(folder): describe(path) for path in folder.rglob("*") if KEPT_FOLDER not in path.parts}
 
 
 def test_streams_status_and_directory_are_as_after_mpiexec(start, case):
@@ -201,24 +202,28 @@ def test_files_come_back_to_folders_that_are_read_only(start, case):
     assert (start(script, preexec_fn=obey_modes).wait(PATIENCE_S), contents(case.parent)) == (0, left)
 
 
-def test_newer_and_unshipped_files_are_kept_and_named(start, client, job, case, go):
-    before = """mkdir old; echo '*.h5' > .ebbtideignore
-        for name in edited removed ignored.h5 same.h5 old/a old/b.h5; do echo mine > $name; done"""
+def test_what_the_job_replaces_or_removes_is_kept_and_that_is_no_failure(start, client, job, case, go):
+    before = "mkdir old; for name in edited removed untouched same old/a; do echo mine > $name; done"
     subprocess.run(["sh", "-ec", before], cwd=case, check=True)
-    script = "for name in edited ignored.h5 new; do echo job > $name; done; echo mine > same.h5"
+    script = "for name in edited new; do echo job > $name; done; echo mine > same; true <> untouched"
     process = start(f"{script}; mkdir out; echo job > out/a; rm -r removed old; echo ready; {WAIT}")
     until_printed(client, job, "ready")
-    for name in "edited", "removed", "new", "out":
-        (case / name).write_text("mine\n")
+    for name in "edited", "removed", "untouched", "new", "out", "old/b":
+        (case / name).write_text("newer\n")
     go.touch()
     err = process.communicate(timeout=PATIENCE_S)[1].decode()
-    clashing = ["edited", "ignored.h5", "new", "out"]
-    mine = dict.fromkeys([*clashing, "removed", "same.h5", "old/b.h5"], "mine\n")
-    theirs = dict.fromkeys([*(f"{name}.{job}" for name in clashing[:-1]), f"out.{job}/a"], "job\n")
-    found = {str(path.relative_to(case)): path.read_text() for path in case.rglob("[!.]*") if path.is_file()}
-    assert (process.returncode, found) == (os.EX_IOERR, mine | theirs)
-    assert set(re.findall(r"kept (\S+),", err)) == {*clashing, "removed", "old"}
-    assert set(re.findall(r"version is (\S+)", err)) == {f"{name}.{job}" for name in clashing}
+    kept = dict.fromkeys(["edited", "removed", "new", "out"], "newer\n") | {"old/a": "mine\n"}
+    left = dict.fromkeys(["edited", "new", "out/a"], "job\n") | {
+        "same": "mine\n",
+        "untouched": "newer\n",
+        "old/b": "newer\n",
+    }
+    found = {str(path.relative_to(case)): path.read_text() for path in case.rglob("*") if path.is_file()}
+    assert (process.returncode, found) == (0, left | {f"{KEPT_FOLDER}/{job}/{name}": kept[name] for name in kept})
+    assert re.findall("kept the earlier .*", err) == [
+        f"kept the earlier edited, new, out and 2 more in {KEPT_FOLDER}/{job}"
+    ]
+    assert "the job removed old, which stays" in err
 
 
 def test_a_terminal_sees_a_rollback_and_a_pipe_does_not(start, client, job, go):
@@ -328,9 +333,10 @@ def test_a_listing_above_the_directory_has_the_users_names_and_the_jobs(start, c
 def test_a_second_run_keeps_the_parts_of_the_first_ones_common_log(tmp_path, case):
     with quick_cluster(tmp_path, speed=30, stores={"shared": ""}) as cluster:
         for word in "ab":
-            command = ["run", "-C", cluster.directory, "-n", "2", "sh", "-c", f"echo {word}$PMI_RANK >> log.txt"]
+            command = ["run", "-C", cluster.directory, "-n", "2", "--folders", "each"]
+            command += ["sh", "-c", f"echo {word}$PMI_RANK >> log.txt"]
             subprocess.run([BIN / "ebbtide", *command], cwd=case, stdin=DEVNULL, check=True)
-    assert {line for path in case.iterdir() for line in path.read_text().split()} == {"a0", "a1", "b0", "b1"}
+    assert {line for path in case.rglob("*.txt") for line in path.read_text().split()} == {"a0", "a1", "b0", "b1"}
 
 
 def test_a_resume_while_the_output_is_being_read_does_not_change_the_files(start, client, job, case, go):
@@ -405,9 +411,7 @@ def test_a_program_that_never_reads_a_secret_runs_as_it_does_here(start, case, j
     out, err = (process := start(script, ranks=ranks)).communicate(timeout=PATIENCE_S)
     assert (process.returncode, out.decode()) == (0, printed), err
     for name in "de":
-        old = case / f".{name}.env.{job}"
-        assert old.read_text() == f"PASSWORD=secret{name}\n"
-        old.unlink()
+        assert (case / KEPT_FOLDER / job / f"{name}.env").read_text() == f"PASSWORD=secret{name}\n"
     assert (contents(case.parent), (case / "a.env").stat().st_mtime) == (left, 7)
 
 
@@ -444,7 +448,7 @@ def test_a_name_that_the_job_has_removed_never_means_a_file_that_has_come_back(s
     subprocess.run(["sh", "-ec", make], cwd=case, check=True)  # as Ctrl-C would, before a `resume`
     go.touch()
     out, err = process.communicate(timeout=PATIENCE_S)
-    assert (out.split(), (case / "scratch").read_text()) == ([b"ready", b"new", b"case"], "old\n")
+    assert (out.split(), (case / "scratch").read_text()) == ([b"ready", b"new", b"case"], "new\n")
     assert b"in vain" not in err
 
 
@@ -461,7 +465,7 @@ def test_a_result_comes_back_to_a_file_that_takes_no_output_though_it_is_open(cl
     command = f"{BIN}/ebbtide run -C {cluster.directory} -n 1 sh -c 'echo job > held; echo job > out'"
     line = f"exec 9<> held 8> out; {command} 2>&1 >&8 | cat"
     subprocess.run(line, shell=True, cwd=case, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
-    assert {path.name: path.read_text() for path in case.iterdir()} == {"held": "job\n", "out": "job\n"}
+    assert {path.name: path.read_text() for path in case.glob("[!.]*")} == {"held": "job\n", "out": "job\n"}
 
 
 def test_late_output_does_not_spoil_a_result_that_has_replaced_its_file(cluster, case):
