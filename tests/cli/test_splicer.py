@@ -124,3 +124,16 @@ def test_a_reader_of_saved_output_is_told_if_an_ended_jobs_last_lines_were_not(s
     lines = [*splicer.saved(printed(0, saved)), *splicer.release(0, everything=True)]
     assert "".join(line.text for line in lines if line.rank is not None) == "a\nb\n"
     assert sum("not saved" in line.text for line in lines) == remarks
+
+
+@pytest.mark.parametrize("never_repeats", [False, True])
+def test_a_reader_goes_on_after_what_it_has_had(never_repeats):
+    def rest(had, *saved):
+        splicer = Splicer(never_repeats, after={(0, STDOUT): had})
+        return [text.partition(":")[0] for one in saved for text in texts(splicer.saved(one))]
+
+    first, second = printed(0, b"a\nb\nc"), printed(5, b"d\ne\n", attempt=2)
+    assert rest((1, 2), first, second) == ["b\n", "cd\ne\n"]
+    assert rest((1, 5), first, second) == ["d\ne\n"]
+    assert rest((2, 7), first, second) == ["e\n"]
+    assert rest((1, 8), first, second) == ["rollback", "d\ne\n"]  # it had output that was not saved

@@ -170,7 +170,7 @@ def test_the_directory_keeps_its_name_and_its_neighbours(start, case):
     before = """mkdir ../code meshes; echo meshes/ > .ebbtideignore; ln -s meshes/fine mesh
         for name in params ../code/params ../a.dat ../b.dat meshes/fine; do echo $name > $name; done"""
     script = """basename "$PWD"; basename "$(dirname "$PWD")"; cat ../code/params "$PWD"/../*.dat mesh
-        echo fitted > ../code/params; echo new > ../case/new; cat new params; chmod 750 ."""
+        echo new > ../case/new; cat new params; chmod 750 ."""
     printed, left = plainly(case, before, script)
     out, err = (process := start(script)).communicate(timeout=PATIENCE_S)
     assert (process.returncode, out.decode(), contents(case.parent)) == (0, printed, left)

@@ -1,6 +1,7 @@
 """Pieces of messages to users."""
 
 import unicodedata
+from collections.abc import Sequence
 from json import JSONDecodeError
 
 
@@ -29,3 +30,8 @@ def size_text(size_bytes: int | None) -> str:
         return "-"
     power = min(4, max(0, size_bytes.bit_length() - 1) // 10)
     return f"{size_bytes / 1024**power:.1f} {' KMGT'[power]}iB" if power else f"{size_bytes} B"
+
+
+def some_of(names: Sequence[str], most: int = 3) -> str:
+    """Such as "a, b, c and 12 more"."""
+    return ", ".join(names[:most]) + f" and {len(names) - most:,} more" * (len(names) > most)

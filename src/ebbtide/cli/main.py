@@ -24,6 +24,7 @@ COMMANDS = {
     },
     "Run jobs": {
         "run": "run:run",
+        "attach": "attach:attach",
         "check": "check:check",
         "submit": "submit:submit",
         "wait": "submit:wait",

@@ -1,12 +1,14 @@
 """Copies what a program prints to this process's standard output and error."""
 
+import errno
 import os
-import select
 import threading
 from contextlib import suppress
 
 from ebbtide.cli import output
+from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.logs import OWN_PREFIX
+from ebbtide.cli.writer import write_some
 from ebbtide.client import Client
 from ebbtide.job.printed import STDERR, STDOUT
 from ebbtide.protocol import api
@@ -15,16 +17,20 @@ from ebbtide.protocol import api
 def say(text: str) -> None:
     """Prints a remark of Ebbtide's. A closed terminal or pipe must not keep the caller from ending the job."""
     lines = "".join(f"{OWN_PREFIX}{line}\n" for line in output.plain(text).split("\n"))
+    left = memoryview(lines.encode(errors="backslashreplace"))
     with suppress(OSError):
-        _write_all(STDERR, lines.encode(errors="backslashreplace"))
+        while left:
+            left = left[write_some(STDERR, left) :]
 
 
 class Relay:
     """A terminal gets each line at once. A file or a pipe cannot take a line back, so it gets each once it is saved."""
 
-    def __init__(self, client: Client, job: str, all_to_stderr: bool = False) -> None:
+    def __init__(self, client: Client, job: str, delivery: Delivery, all_to_stderr: bool = False) -> None:
         self.write_error: OSError | None = None
-        self._client, self._job = client, job
+        self.has_hung_up = False  # that is the error of a terminal that has gone
+        self._client, self._job, self._delivery = client, job, delivery
+        self._remarked_until, self._broken = delivery.remarked_until(), set[int]()
         self._descriptors = {STDOUT: STDERR if all_to_stderr else STDOUT, STDERR: STDERR}
         self._awaits_saving = {stream: not os.isatty(number) for stream, number in self._descriptors.items()}
         self._follows = True
@@ -48,27 +54,25 @@ class Relay:
 
     def _copy(self, saved: bool) -> None:
         try:
-            for entry in self._client.logs(self._job, follow=lambda: self._follows, saved=saved):
+            after = self._delivery.positions
+            for entry in self._client.logs(self._job, follow=lambda: self._follows, saved=saved, after=after):
                 if entry.rank is None:
-                    if saved == all(self._awaits_saving.values()):  # only a live log marks rollbacks
+                    # Only a live log marks rollbacks.
+                    if saved == all(self._awaits_saving.values()) and entry.at >= self._remarked_until:
                         say(entry.text.rstrip("\n"))
+                        self._delivery.note_remark(entry.at)
                 elif saved == self._awaits_saving[entry.stream]:
                     self._write(entry)
         except Exception as error:  # whatever ends this thread, the exit status must not claim that the output is whole
             self._failures.append(f"some of its output is missing: {error}")
 
     def _write(self, entry: api.LogLine) -> None:
+        """After a write has failed, no later one may leave a gap in the stream."""
         with self._lock:
             try:
-                _write_all(self._descriptors[entry.stream], entry.data)
+                if entry.stream not in self._broken:
+                    self._delivery.write(self._descriptors[entry.stream], entry)
             except OSError as error:
+                self._broken.add(entry.stream)
+                self.has_hung_up |= error.errno == errno.EIO and not self._awaits_saving[entry.stream]
                 self.write_error = self.write_error or error
-
-
-def _write_all(descriptor: int, data: bytes) -> None:
-    left = memoryview(data)
-    while left:
-        try:
-            left = left[os.write(descriptor, left) :]
-        except BlockingIOError:  # another process that shares the pipe has made it non-blocking
-            select.select([], [descriptor], [])

@@ -96,7 +96,7 @@ class Forwarder:
             return []
         with contextlib.suppress(ClientError):  # the job's log then names its wait
             self._client.with_patience(0).send_input(self._job, self._offset, b"", cut=True)
-        return ["its standard input had not ended, so if it is resumed, it cannot read beyond what was sent"]
+        return ["its standard input had not ended, so if it goes on, it cannot read beyond what was sent"]
 
     def _dismiss_heir(self) -> None:
         if self._heir:

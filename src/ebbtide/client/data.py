@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from numpy.typing import NDArray
 
     from ebbtide.client.saved import SavedData
-    from ebbtide.client.sync.folder import Occasion, Outcome
+    from ebbtide.client.sync.outcome import Occasion, Outcome
 
 log = logging.getLogger(__name__)
 

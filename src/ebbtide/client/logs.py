@@ -14,7 +14,7 @@ from typing import IO, TYPE_CHECKING
 import msgspec
 
 from ebbtide.client.errors import ClientError, DamagedDataError, UnreachableError
-from ebbtide.client.splicer import LINE_BYTES, Splicer, remark
+from ebbtide.client.splicer import LINE_BYTES, Positions, Splicer, remark
 from ebbtide.client.transport import POLL_S, Transport, job_path, parse
 from ebbtide.protocol import api
 
@@ -31,10 +31,15 @@ class LogReader:
     """One call of `Client.logs`."""
 
     def __init__(
-        self, transport: Transport, job: api.JobStatus, follow: bool | Callable[[], bool], saved_only: bool
+        self,
+        transport: Transport,
+        job: api.JobStatus,
+        follow: bool | Callable[[], bool],
+        saved_only: bool,
+        after: Positions | None = None,
     ) -> None:
         self._transport, self._job, self._follow, self._saved_only = transport, job, follow, saved_only
-        self._splicer = Splicer(never_repeats=saved_only)
+        self._splicer = Splicer(never_repeats=saved_only, after=after)
         self._checkpoint = self._copy = ""  # the last whose output was read
         self._shelves: list[Shelf] = []  # the saved ones that were read
         self._copied: SavedPrintouts | None = None  # the copy that was read since

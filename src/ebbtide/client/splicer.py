@@ -1,7 +1,7 @@
 """Joins a job's saved and unsaved output by their offsets, so that no byte repeats or goes missing without a remark."""
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from msgspec import structs
 
@@ -12,8 +12,10 @@ GAP_S = 30.0  # live output waits behind a gap for a checkpoint to fill that. Af
 HELD_BYTES = 8 << 20  # if more than this waits, it is left for that checkpoint to bring too
 LINE_BYTES = 1 << 20  # a longer line is passed on in parts
 _RECORD_BYTES = 256  # what a held record counts for, beside its data
+_ROLLBACK = "rollback: what the job printed after its last checkpoint is printed again"
 
 _Stream = tuple[int, int]  # a rank, and its standard output or error
+Positions = Mapping[_Stream, tuple[int, int]]  # of the last entry that a reader has had: its attempt, and its end
 
 
 def remark(text: str, at: float) -> LogLine:
@@ -23,11 +25,13 @@ def remark(text: str, at: float) -> LogLine:
 class Splicer:
     """Yields whole lines, so that those of different ranks never run into each other. It has no I/O and no clock."""
 
-    def __init__(self, never_repeats: bool = False) -> None:
+    def __init__(self, never_repeats: bool = False, after: Positions | None = None) -> None:
+        self._had = dict(after or {})  # of the streams in which no later attempt has printed yet
         self.losses: list[str] = []  # the gaps in saved output
         self._never_repeats = never_repeats
         self._saved_by: defaultdict[_Stream, int] = defaultdict(int)  # the attempt
         self._went_back_in = 0  # the last attempt that began before what had been saved
+        self._repeats_in = 0  # the last attempt whose rollback has been marked
         self._lines = Counter[_Stream]()  # that are saved
         self._lines_to_skip = Counter[_Stream]()  # which were passed on before the job gave up their checkpoint
         self._before: dict[int, Splicer] = {}  # by an attempt that went back: the saved output from which it began
@@ -133,11 +137,22 @@ class Splicer:
             kept = self._saved | self._copied
             if any(offset > kept[stream] for stream, offset in self._shown.items()):
                 yield from self.unfinished_lines()
-                yield remark("rollback: what the job printed after its last checkpoint is printed again", printout.at)
+                self._repeats_in = printout.attempt
+                yield remark(_ROLLBACK, printout.at)
             self._attempt, self._shown = printout.attempt, kept
+
+    def _pass_over_what_was_had(self, printout: Printout) -> Iterator[LogLine]:
+        """The reader may have had output that was never saved. A later attempt prints that again, perhaps otherwise."""
+        attempt, end = self._had.get(stream := _stream(printout), (0, 0))
+        if printout.attempt <= attempt:
+            self._shown[stream] = max(self._shown[stream], min(end, printout.end))
+        elif self._had.pop(stream, None) and printout.offset < end and self._repeats_in < printout.attempt:
+            self._repeats_in = printout.attempt
+            yield remark(_ROLLBACK, printout.at)
 
     def _show(self, printout: Printout, until: str = "") -> Iterator[LogLine]:
         yield from self._follow_attempt(printout)
+        yield from self._pass_over_what_was_had(printout)
         stream = _stream(printout)
         if printout.end <= (shown := self._shown[stream]):
             return
