@@ -72,7 +72,7 @@ def build(
             raise too_much(chosen.home, chosen.unasked)
         if any(Path(one.path).is_relative_to(scratch) for one in inputs):  # which have yet to be uploaded
             atexit.register(cleanup.pop_all().close)
-    chosen.remark(ON_SECRETS, set(chosen.withheld).difference(Path(one.path).resolve() for one in inputs))
+    chosen.remark(ON_SECRETS, chosen.withheld)
     return chosen, BuildReport(project, order.import_folders, *built, inputs)
 
 
@@ -91,7 +91,7 @@ def _build(scratch: Path, chosen: Plan, order: Order) -> Outcome:
     """Large files are often inputs or old results. So at first they are placeholders, at which the tracer stops."""
     mode, too_large = this_host().mode, _over_the_limit(chosen)
     if mode is Mode.UNTRACED:
-        _unpack(replace(_without(chosen, too_large), withheld=chosen.withheld), scratch / "bundle")
+        _unpack(_without(chosen, too_large), scratch / "bundle")
         copy_for_untraced(scratch / "bundle", scratch / "tree")
         return build_in(scratch / "tree", mode, order)
     large = {path for path in chosen.files if size_of(path) > LARGE_BYTES}
@@ -124,13 +124,16 @@ def _without(chosen: Plan, paths: Collection[Path]) -> Plan:
     left_out = [path for path in chosen.files if path in paths]
     unasked = {path: name for path, name in chosen.unasked.items() if path not in paths}
     size = chosen.size - sum(map(size_of, left_out))
-    return replace(chosen, files=files, size=size, withheld=sorted(chosen.withheld + left_out), unasked=unasked)
+    placeholders = chosen.placeholders | dict.fromkeys(left_out, "input")
+    return replace(chosen, files=files, size=size, placeholders=placeholders, unasked=unasked)
 
 
 def _check_reached(chosen: Plan, reached: set[Path]) -> None:
     """A block might silently do without what the build has found above the project."""
     ignore_file = IgnoreFile(chosen.home)
-    for path in sorted(reached.difference(chosen.files, chosen.links, chosen.above, chosen.withheld)):
+    for path in sorted(
+        reached.difference(chosen.files, chosen.links, chosen.above, chosen.withheld, chosen.placeholders)
+    ):
         name = Path(os.path.relpath(path, chosen.home))
         if not ignore_file.ignores(name.parts, path.is_dir()):
             raise JobError(

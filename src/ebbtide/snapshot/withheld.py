@@ -1,7 +1,8 @@
-"""Shows a rank a secret that was not shipped as a plain file, and stops the rank if it needs the contents.
+"""Shows a rank a file that was not shipped as a plain file, and stops the rank if it needs the contents.
 
-The job's tree has a dangling link in its place, so a read that no tracer sees fails too. The link's text holds the
-file's size and mode, and its time is the file's. Calls are led to a *likeness* in the rank's home, which has those.
+The job's tree has a *placeholder* for it. That is a dangling link, so a read that no tracer sees fails too. The link's
+text holds the file's size and mode, and its time is the file's. Calls are led to a *likeness* in the rank's home, which
+has those. A rank may remove, rename or replace a placeholder, and a sync does the same to the user's file.
 """
 
 import os
@@ -19,11 +20,12 @@ from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import Create, Rename, SetAttributes
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
 from ebbtide.snapshot.ptrace import Task
-from ebbtide.snapshot.setup import Withheld, is_within
+from ebbtide.snapshot.setup import HOME, Withheld, is_within
 from ebbtide.snapshot.tree import Tree
 
 _LIKENESSES = "withheld-files"  # has each by the path of its link
-_NEED_CONTENTS = "rename", "link", "execve", "truncate"  # how the names of those calls begin
+_NEED_CONTENTS = "link", "execve", "truncate"  # how the names of those calls begin
+_LOOKS = "stat", "lstat", "newfstatat", "access", "faccessat", "execve"
 _SET_ATTRIBUTES = "chmod", "fchmod", "utime", "futime"
 
 
@@ -33,23 +35,30 @@ def at(link: str) -> Withheld | None:
     return None
 
 
-def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path: NamedPath) -> None:
+def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> None:
+    if name.startswith("rename") and paths[1:]:
+        return _check_rename(tree, paths[0].host, paths[1].host)
+    path = paths[0]
     is_followed = path.links and Withheld.parse(tree.view.inside(path.host))
     link = path.links[-1] if is_followed else _link_of(tree, path.host) or path.host
-    if not (secret := is_within(link, tree.view.job_folder) and at(link)) or name.startswith("unlink"):
+    if not (file := is_within(link, tree.view.job_folder) and at(link)) or name.startswith("unlink"):
         return
     if is_followed and tree.view.inside(path.host) != os.path.normpath(os.readlink(link)):
         return  # the path goes on below the file, so the kernel finds nothing
     opens = (flags := open_flags(name, arguments)) is not None and not flags & (os.O_PATH | os.O_DIRECTORY | os.O_EXCL)
+    is_read = name.startswith(_LOOKS) or (flags is not None and not flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
+    if is_read and _means_the_machines_own(tree, path, link, file):
+        path.host, path.needs_namespaces, path.is_redirected = file.path, True, True
+        return None
     if name.startswith(_NEED_CONTENTS) or (opens and not (flags or 0) & (os.O_WRONLY | os.O_TRUNC)):
-        raise CannotGoOn(secret.on_need())
+        raise CannotGoOn(file.on_need(tree.setup.job))
     shown = Path(tree.view.home, _LIKENESSES + tree.view.inside(link))
     if opens and (flags or 0) & os.O_TRUNC:
         _replace(tree, link, partial(os.mknod, mode=stat.S_IFREG | 0o600))
-        tree.act(SetAttributes(link), partial(os.chmod, mode=secret.mode))
+        tree.act(SetAttributes(link), partial(os.chmod, mode=file.mode))
         shown = Path(link)
     elif path.text:
-        _make_likeness(tree, shown, secret, os.lstat(link).st_mtime_ns)
+        _make_likeness(tree, shown, file, os.lstat(link).st_mtime_ns)
     if path.text:
         path.host, path.needs_namespaces, path.is_redirected = str(shown), True, True
     if name.startswith(_SET_ATTRIBUTES):
@@ -58,23 +67,45 @@ def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path:
 
 def on_descriptor(tree: Tree, task: Task, name: str, path: str) -> None:
     """A rank may open a likeness to write, as `touch` does, but may change only its attributes."""
-    if (link := _link_of(tree, path)) and (secret := at(link)):
+    if (link := _link_of(tree, path)) and (file := at(link)):
         if name.startswith(_SET_ATTRIBUTES):
-            task.if_it_succeeds(lambda _: _take_attributes(tree, link, secret, os.stat(path)))
+            task.if_it_succeeds(lambda _: _take_attributes(tree, link, file, os.stat(path)))
         elif name not in ("fchown", "flock", "fcntl", "statx"):
-            raise CannotGoOn(secret.on_need())
+            raise CannotGoOn(file.on_need(tree.setup.job))
 
 
-def _make_likeness(tree: Tree, shown: Path, secret: Withheld, changed_ns: int) -> None:
+def _check_rename(tree: Tree, old: str, new: str) -> None:
+    """Within the job's tree a placeholder is renamed like any link. Nothing stands for what an unlisted folder has."""
+    if not (is_within(old, tree.view.job_folder) and (stand_in := tree.setup.stand_in)):
+        return
+    if (file := at(old)) and not is_within(new, tree.view.job_folder):
+        raise CannotGoOn(file.on_need(tree.setup.job))
+    own = old.removeprefix(stand_in.real_copy)
+    if folder := next((folder for folder in stand_in.above if is_within(folder, own)), None):
+        raise CannotGoOn(
+            f"the job would rename {folder}, which was not shipped and has too many files for placeholders. "
+            "Rename or remove it here, and submit the job again"
+        )
+
+
+def _means_the_machines_own(tree: Tree, path: NamedPath, link: str, file: Withheld) -> bool:
+    """An absolute path or a link is how a user reaches a large ignored input on a file system that the machines see."""
+    is_absolute = path.text.startswith("/") and not is_within(path.text, HOME)
+    has_stayed = tree.setup.stand_in and link == tree.setup.stand_in.real_copy + file.path
+    is_asked_for = file.why == "ignored" and (is_absolute or any(one != link for one in path.links))
+    return bool(is_asked_for and has_stayed) and os.path.isfile(file.path)
+
+
+def _make_likeness(tree: Tree, shown: Path, file: Withheld, changed_ns: int) -> None:
     for step in (step for step in (*reversed(shown.parents), shown) if not os.path.lexists(step)):
         with in_pinned_folder(str(step)) as name:
             os.mknod(name) if step == shown else os.mkdir(name)
             tree.give(name, follow=False)
-    with pinned(str(shown)) as file:
-        os.chmod(file, 0o600)
-        os.truncate(file, secret.size)
-        os.chmod(file, secret.mode)
-        os.utime(file, ns=(changed_ns, changed_ns))
+    with pinned(str(shown)) as likeness:
+        os.chmod(likeness, 0o600)
+        os.truncate(likeness, file.size)
+        os.chmod(likeness, file.mode)
+        os.utime(likeness, ns=(changed_ns, changed_ns))
 
 
 def _link_of(tree: Tree, likeness: str) -> str:
@@ -88,7 +119,7 @@ def _replace(tree: Tree, link: str, make: Callable[[str], object]) -> None:
     tree.act(Rename(draft, link), os.rename)
 
 
-def _take_attributes(tree: Tree, link: str, secret: Withheld, status: os.stat_result) -> None:
-    if (mode := stat.S_IMODE(status.st_mode)) != secret.mode:
-        _replace(tree, link, partial(os.symlink, structs.replace(secret, mode=mode).text))
+def _take_attributes(tree: Tree, link: str, file: Withheld, status: os.stat_result) -> None:
+    if (mode := stat.S_IMODE(status.st_mode)) != file.mode:
+        _replace(tree, link, partial(os.symlink, structs.replace(file, mode=mode).text))
     tree.act(SetAttributes(link), partial(os.utime, ns=(status.st_mtime_ns,) * 2))
