@@ -441,7 +441,7 @@ def one_worker_too_many_computes_at_once(h):
 def start_again_before_the_first_attempt(h):
     """As if the job had set its checkpoints aside long ago. That must excuse nothing that comes later."""
     request = h.first("controller", "request")
-    line = {"e": "set_aside", "t": request["t"], "job": request["job"], "why": "file_in_parts", "key": "old"}
+    line = {"e": "set_aside", "t": request["t"], "job": request["job"], "why": "older_release", "key": "old"}
     h.put_after(request, line)
     return line
 

@@ -4,7 +4,6 @@ import pytest
 from msgspec import structs
 
 from ebbtide.control.core import views
-from ebbtide.control.core.outbox import Fence
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.control import Broken
 from tests.control.world import World
@@ -382,10 +381,3 @@ def test_reports_that_waited_for_a_paused_leader_do_not_excuse_the_search(world)
     assert hear(paused_at, paused_at)
     assert not any(hear(paused_at + 50, paused_at + second) for second in range(1, 8))
     assert hear(paused_at + 51, paused_at + 51)
-
-
-def test_the_attempt_of_a_lost_machine_is_fenced_though_the_next_cannot_begin(world: World) -> None:
-    job = world.start(8, least=8)
-    world.kill_machine(world.tasks(job)[-1].machine, closing=False, listed=True)
-    world.until(lambda: world.status(job).term == 2)
-    assert [request.term for request in world.store_requests if isinstance(request, Fence)] == [1]

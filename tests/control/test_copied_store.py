@@ -26,7 +26,7 @@ from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
 from tests.control.served import serving
-from tests.control.test_archive import archive, delete, resume
+from tests.control.test_archive import archive, delete
 from tests.control.world import World
 from tests.sim.tasks import MemoryBlobs
 from tests.store.test_images import library, noise, rank_of
@@ -147,26 +147,6 @@ def test_libraries_must_be_there_for_the_first_checkpoint_that_needs_them(tmp_pa
     assert store_io.perform(blobs, FindOffer("j", refs[1], refs[0])) == refs[1]
 
 
-@pytest.mark.parametrize("is_copied", [False, True])
-def test_workers_are_told_for_good_when_a_job_from_a_backup_may_have_run_on(is_copied, world):
-    world.core.store_arrived(world.now - 1)
-    job = world.start()
-    world.commands.suspend(world.now, world.key(), job)
-    world.until(lambda: world.status(job).state == "suspended")
-    saved_at = world.core.jobs[job].record.saved_at
-    world.run(100)
-    world.core.store_arrived(copied_at := world.now if is_copied else saved_at - 100)
-    source = world.core.jobs[job]
-    heir = world.commands.submissions.submit(world.now, world.key(), source.spec, "sum", source=source)
-    assert heir.tasks.record.unnoted == ((saved_at, copied_at),) * is_copied
-    world.commands.resume(world.now, world.key(), job)
-    world.until(lambda: world.core.jobs[job].record.saved_at > saved_at, 60)
-    world.run(1)
-    world.take_over()
-    orders = world.core.agents.ordered(world.tasks(job)[0].machine)
-    assert {order.unnoted for order in orders} == {((saved_at, copied_at),) * is_copied}
-
-
 def cancelled_with(world, files):
     """A job that has been cancelled after a checkpoint whose rank maps these files."""
     job = world.core.jobs[world.submit()]
@@ -236,31 +216,3 @@ async def test_a_job_starts_from_anothers_older_checkpoint_only_if_the_newest_ca
     with pytest.raises(ConflictError, match="may still be on its way") if is_copied else nullcontext():
         origin, damage = await submission._copy_origin(call, asked, source, "new", "1")
         assert origin.iteration == 1 and "missing" in damage
-
-
-@pytest.mark.parametrize("then", ["it comes", "a takeover", "another resume", "it was no copy"])
-@pytest.mark.parametrize("late", ["elsewhere/1/5/n", "removed/1/5/n", "removed-contents/n.0"])
-def test_a_resumed_job_waits_until_a_copy_has_brought_what_is_known_of_its_outside_files(world, late, then):
-    world.core.store_arrived(world.now - 1)
-    job = world.start()
-    world.until(lambda: world.status(job).saved)
-    world.blobs.put(key := f"jobs/{job}/{late}", [b"of a file that it has removed since"])
-    world.coordinator(job).failed = "a bug"
-    archive(world, job)
-    if then != "it was no copy":
-        world.core.store_arrived(world.now)
-    world.blobs.delete([key])
-    world.run(1)
-    for _ in range(2):  # nobody knows yet that anything is missing
-        with world.restoring(job):
-            world.commands.resume(world.now, world.key(), job)
-    if then == "a takeover":
-        world.run(1)
-        world.take_over()
-        world.core.store_arrived(world.now)
-    if then != "it was no copy":
-        world.run(100)
-        assert not world.tasks(job) and "files outside its directory" in world.status(job).reason
-        resume(world, job) if then == "another resume" else world.blobs.put(key, [b"it has come"])
-    world.until(lambda: world.status(job).state == "running", 100)
-    assert bool(world.core.jobs[job].tasks.record.unnoted) == (then != "it was no copy")

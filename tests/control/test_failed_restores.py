@@ -1,7 +1,5 @@
 """A job whose ranks cannot be restored tries its older work, and then fails by name. A failed ending keeps its work."""
 
-import pytest
-
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.control import Broken, CopyRef
 from ebbtide.runtime.coordinator.unrecorded import Unrecorded
@@ -22,7 +20,7 @@ def fail_restores(world, job, unfit):
         world.take_over()
 
 
-def suspended_with(world, monkeypatch, unfit, **more):
+def suspended_with(world, monkeypatch, unfit):
     job = world.start()
     world.until(lambda: world.status(job).saved == 30)
     kind = type(world.coordinator(job))
@@ -32,7 +30,7 @@ def suspended_with(world, monkeypatch, unfit, **more):
 
     def restore(coordinator, now, directive):
         if coordinator.iteration in unfit and not coordinator._load.iterations:
-            coordinator.broken = Broken("rank 0 cannot be restored: table.bin has changed", unrestored=True, **more)
+            coordinator.broken = Broken("rank 0 cannot be restored: table.bin has changed", unrestored=True)
         else:
             iterate(coordinator, now, directive)
 
@@ -49,22 +47,7 @@ def test_it_goes_on_from_the_older_checkpoint(world, monkeypatch):
     assert [ref.iteration for ref in world.core.jobs[job].work.restorable] == [35, 30]
 
 
-def test_it_fails_by_name_with_no_machine_and_keeps_both_checkpoints(world, monkeypatch):
-    job = suspended_with(world, monkeypatch, unfit := {30, 31}, has_outside_files=True)
-    assert fail_restores(world, job, unfit) == [31] * 6
-    world.commands.resume(world.now, world.key(), job)
-    assert fail_restores(world, job, unfit) == [31, 31, 31, 30, 30, 30]
-    assert "table.bin" in world.status(job).error and not world.tasks(job)
-    world.commands.resume(world.now, world.key(), job)
-    assert fail_restores(world, job, unfit) == [30] * 6  # its files elsewhere have gone back to that one
-    assert [ref.iteration for ref in world.core.jobs[job].work.restorable] == [31, 30]
-    unfit.clear()
-    world.commands.resume(world.now, world.key(), job)
-    assert fail_restores(world, job, unfit) == [30]
-    world.until(lambda: world.status(job).saved == 35)
-
-
-def test_with_no_outside_files_each_resume_tries_both_checkpoints_and_keeps_them(world, monkeypatch):
+def test_each_resume_tries_both_checkpoints_and_keeps_them(world, monkeypatch):
     job = suspended_with(world, monkeypatch, unfit := {30, 31})
     for _ in range(2):
         assert fail_restores(world, job, unfit) == [31, 31, 31, 30, 30, 30]
@@ -76,10 +59,9 @@ def test_with_no_outside_files_each_resume_tries_both_checkpoints_and_keeps_them
     world.until(lambda: world.status(job).saved == 35)
 
 
-@pytest.mark.parametrize("more", [{}, {"has_outside_files": True}])
-def test_a_cause_that_fails_every_checkpoint_costs_no_saved_work_once_it_is_mended(more, world, monkeypatch):
-    job = suspended_with(world, monkeypatch, unfit := {30, 31}, **more)
-    assert (30 in fail_restores(world, job, unfit)) == (not more)
+def test_a_cause_that_fails_every_checkpoint_costs_no_saved_work_once_it_is_mended(world, monkeypatch):
+    job = suspended_with(world, monkeypatch, unfit := {30, 31})
+    assert 30 in fail_restores(world, job, unfit)
     unfit.clear()
     world.commands.resume(world.now, world.key(), job)
     assert fail_restores(world, job, unfit) == [31]

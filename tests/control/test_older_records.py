@@ -2,19 +2,15 @@
 
 import asyncio
 import math
-import os
 import shutil
 import sqlite3
-import subprocess
-import time
 from contextlib import closing
 
 import pytest
 
 from ebbtide.control.core.controller import Controller
-from ebbtide.store import marks, witness
+from ebbtide.store import marks
 from ebbtide.store.backends import open_blobs
-from ebbtide.store.blobs import DirectorySpec
 from tests.control.served import SUBMISSION, serving
 from tests.control.test_archive import archive, delete, ended
 
@@ -49,53 +45,6 @@ async def test_only_those_are_warned_of_and_keep_jobs_from_giving_up_checkpoints
             await rig.start(rig.leader, leading=True)
         await until(has_judged)
         assert any("are older" in one for one in warnings) == (restored == ["records"]) == (min(arrivals) == math.inf)
-
-
-@pytest.mark.parametrize("is_restored", [False, True])
-async def test_a_restore_that_only_renames_the_backup_is_noticed_for_good(is_restored, tmp_path, monkeypatch):
-    async def lead():
-        told.clear()
-        await rig.start(rig.leader, leading=True)
-        async with asyncio.timeout(30):
-            while not told:
-                await asyncio.sleep(0.02)
-        await rig.stop(rig.leader.name)
-        return told[0]
-
-    def store_arrived(core, *arguments, real=Controller.store_arrived):
-        real(core, *arguments)
-        told.extend({core._context.store.copied_at} - {math.inf})
-
-    told, folders = [], [tmp_path / "records", tmp_path / "blobs"]
-    monkeypatch.setattr(Controller, "store_arrived", store_arrived)
-    async with serving(tmp_path) as rig:
-        await rig.stop(rig.leader.name)
-        await lead()
-        for folder in folders:
-            shutil.copytree(folder, folder.with_suffix(".backup"))
-        await lead()
-        stopped_at = time.time()
-        for folder in folders if is_restored else ():
-            shutil.rmtree(folder)
-            folder.with_suffix(".backup").rename(folder)
-        until = await lead()
-        assert (until > stopped_at) == is_restored
-        assert await lead() == until
-        witness.note_count(path := witness.path_of("test", rig.leader.blobs), 1000)
-        os.utime(path, (until - 1, until - 1))  # as on a host that has last led before that restore or copy
-        assert await lead() == until
-
-
-def test_a_new_mode_or_link_does_not_pass_for_a_copy_of_the_store(tmp_path):
-    marks.mark_regardless(spec := DirectorySpec(str(tmp_path / "store")), "test")
-    mark, made_at = tmp_path / "store/owners/test", marks.copied_at(spec, "test")
-    keeps_births = subprocess.check_output(["stat", "-c", "%W", mark]).strip() != b"0"
-    time.sleep(0.05)
-    subprocess.run(
-        "cp -al store linked && chmod -R u+w store && cp -a store copy", shell=True, cwd=tmp_path, check=True
-    )
-    assert (marks.copied_at(spec, "test") == made_at) == keeps_births
-    assert marks.copied_at(DirectorySpec(str(tmp_path / "copy")), "test") > made_at
 
 
 async def warns_of(rig, words):

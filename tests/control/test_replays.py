@@ -74,12 +74,6 @@ def test_a_job_that_an_older_release_failed_for_hidden_state_is_resumed_from_set
     assert world.coordinator(job).directive.restore is None
 
 
-def test_its_workers_are_told_that_it_may_have_changed_outside_files_already(world: World, job: str) -> None:
-    for order in world.core.agents.ordered(world.tasks(job)[0].machine):
-        ((since, until),) = order.unnoted
-        assert since == world.core.jobs[job].submitted.submitted_at < until <= world.now
-
-
 def test_lines_that_an_older_release_logged_give_way_to_those_of_the_repeat(world: World) -> None:
     job = world.start(2)
     world.until(lambda: world.status(job).iteration == 12)

@@ -13,13 +13,12 @@ from ebbtide.store import mapped_files
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore
-from ebbtide.store.notices import give_notice
 from ebbtide.store.redundancy import COPY_SUFFIX, write_document
-from ebbtide.store.removed_files import Access, RemovedFile, keep_removed
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.trees import Entry
 from tests.control.test_archive import archive, ended
 from tests.control.world import World
+from tests.directory.older import give_notice, keep_removed
 from tests.upgrade.test_stored_cluster import Stored
 
 
@@ -71,7 +70,7 @@ def test_a_scrub_mends_what_a_job_keeps_beside_its_checkpoints(monkeypatch):
     monkeypatch.setattr(scrubber, "REST", 0)
     job = (world := World()).core.jobs[world.start()].full_id
     before, entry = set(world.blobs.objects), Entry(b"/only-copy", 0o100600)
-    keep_removed(world.blobs, job, (1, 0), RemovedFile(entry, Access(0, 0, {})), [b"data" * 1000])
+    keep_removed(world.blobs, job, (1, 0), entry, b"data" * 1000)
     give_notice(world.blobs, job, (1, 0), entry)
     mapped_files._enter(world.blobs, job, "mapped/set/pack")
     for key in f"jobs/{job}/stopped-1-1-1", f"jobs/{job}/unsaved/1-1", "mapped/set/pack.index":

@@ -77,6 +77,20 @@ def test_a_job_with_one_directory_may_go_on_with_a_copy_for_each_rank(tmp_path):
     assert job.fetch() == {"mesh": b"common", "mesh.rank-1": b"common and mine"}
 
 
+def test_each_ranks_part_of_a_log_comes_back_though_equal_files_come_once(tmp_path):
+    job = Job(tmp_path, "private", ranks=2)
+    for calls in job.ranks.values():
+        calls.write("settings", b"alike")
+        calls.append("draft", b"1")
+    job.move(0)
+    job.save()
+    job.restart()
+    for calls in job.ranks.values():
+        calls.rename("draft", "tally")
+    job.save()
+    assert job.fetch() == {"settings": b"alike", "tally": b"1", "tally.rank-1": b"1"}
+
+
 def test_ranks_directories_become_one_with_no_flag_only_if_no_name_has_two_versions(tmp_path):
     job = python_job(tmp_path, "private")
     for rank, calls in job.ranks.items():

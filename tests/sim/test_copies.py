@@ -7,9 +7,8 @@ from itertools import pairwise
 import pytest
 
 from ebbtide.control.core import backoff
-from ebbtide.directory.sharing import Clash
 from ebbtide.launcher import interface as ranks
-from ebbtide.runtime.coordinator import copies, failures
+from ebbtide.runtime.coordinator import copies
 from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from tests.sim.copies import DAMAGES, damage
 from tests.sim.world import World
@@ -390,18 +389,6 @@ def test_a_job_that_is_given_up_saves_its_copy_and_gets_no_more_tries_for_that(t
         worker.ranks._tell(ranks.Crashed("a bug has crashed it", "job"))
         world.until(lambda: story.record.error or (story.record.term > attempt and story.record.state == "running"))  # noqa: B023
     assert story.record.error.startswith("gave up") and story.record.saved == copy.ref.iteration
-
-
-@pytest.mark.parametrize("is_curable", [False, True])
-def test_a_job_that_fails_over_another_ranks_file_saves_its_last_sound_copy(is_curable, tell, monkeypatch):
-    story = tell(iterations=60)
-    copy = story.await_copies(3)
-    story.world.judge.jobs[story.job].asked.add("bug")
-    monkeypatch.setattr(
-        failures, "find_clash", lambda *_, **__: Clash("a bug: it missed a file", is_curable=is_curable)
-    )
-    story.world.until(lambda: story.record.state == "failed", within_s=45)
-    assert "missed a file" in story.record.error and story.record.saved == copy.ref.iteration
 
 
 @pytest.mark.parametrize("trouble", ["damage", "no store"])

@@ -14,7 +14,7 @@ import msgspec
 from msgspec import Struct, structs
 
 from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, SERVICES, UNFINISHED
-from ebbtide.base.folders import make_writable, remove_tree
+from ebbtide.base.folders import make_writable
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
@@ -22,7 +22,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.other_users import other_users
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import SETTINGS, list_services
-from ebbtide.store import disk, witness
+from ebbtide.store import disk
 from ebbtide.store.servers.plan import planned_hosts
 
 SPREAD_FIRST_PORT = 7400
@@ -225,8 +225,6 @@ def erase(directory: Path) -> None:
 
 def _remove_ours(directory: Path) -> None:
     deployment = read_deployment(directory, UNFINISHED)
-    if deployment:
-        remove_tree(witness.folder_of(deployment.name))
     try:
         if shared := _shared_part(deployment):
             _remove(shared)

@@ -7,7 +7,6 @@ from pathlib import Path
 
 from msgspec import structs
 
-from ebbtide.base.linux import born_at
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import (
@@ -32,11 +31,6 @@ def check_mark(blobs: Blobs, owner: str) -> None:
 def marked_at(blobs: Blobs, owner: str) -> float:
     """When the store got its mark: when it was new, or as it was copied to this place."""
     return min(map(blobs.arrived_at, mark_keys(owner)))
-
-
-def copied_at(spec: DirectorySpec, owner: str) -> float:
-    """As `marked_at`, but a change of the files' owner, mode or links does not count."""
-    return min(born_at(Path(spec.path, key)) for key in mark_keys(owner))
 
 
 def terms_in(blobs: Blobs, owner: str) -> dict[str, int]:

@@ -15,4 +15,3 @@ class OwnerRecord(Record):
     accepted_mark_at: float = 0.0  # when the mark was written with which the operator took that store as it was
     first_folder: str = ""  # tells the folder that a new deployment has marked from any copy of it
     terms: int = 0  # counts leaders and jobs' progress. The checkpoint store gets it later, so more shows a restore
-    restored_at: float = 0.0  # when a leader last found that both stores had gone back; see `store/witness.py`
