@@ -115,3 +115,24 @@ def test_a_serial_library_reaches_its_own_stubs_of_mpi(tmp_path, steps):
         {"load": load, "mpi": "from mpi4py import MPI; MPI.COMM_WORLD.Barrier()"}[one] for one in steps.split("; ")
     ]
     assert run_ranks([sys.executable, "-c", "; ".join([*lines, "print(serial.solve())"])], 2) == ["13\n"] * 2
+
+
+@pytest.mark.parametrize("mpi", ["mpicc.mpich", OPEN_MPI_4, "standard ABI"])
+def test_a_rank_that_polls_its_own_window_sees_what_another_adds(build, mpi):
+    source = "polled_window.c"
+    program = build(source, "-mpi-abi") if mpi == "standard ABI" else build(source, compiler=mpi)
+    loops = [
+        "sync",
+        "flush",
+        "flush_all",
+        "flush_local_all",
+        "lock",
+        "get",
+        "fetch",
+        "swap",
+        "rget",
+        "rget+test",
+        "rfetch",
+        "rfetch+test",
+    ]
+    assert run_ranks([program, *loops], 2) == [f"{2 * len(loops)}\n"] * 2
