@@ -37,5 +37,4 @@ A mapping shows no link count. So the tracer notes the count when the rank remov
 the rank is refused, unless the job has not touched the file, as with a package that was upgraded.
 
 Nothing shows whether another host has a deleted file open. On a local disk none can, and on NFS its use fails aloud. On other file systems the rank is refused,
-unless it made the file with `O_EXCL` and removed it with no message received between: ranks that share a file must hear from each other before its name may go.
-Ranks that agree on that through other files are not seen. This was tested with a pretended type of file system, and not on Lustre.
+unless it [made the file in its own `TMPDIR`](bugs/scratch-file-shared-through-files-is-parted.md). This was tested with a pretended type of file system, and not on Lustre.

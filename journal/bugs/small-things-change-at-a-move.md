@@ -1,6 +1,6 @@
 # Some ids, counters and bindings changed at a move
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), from what the manual and the journal admit. Each row has been reproduced, and none gave a warning.
 
@@ -15,11 +15,19 @@ Status: partly fixed
 | In a loop that polls `getrusage`, the counters still did. | Such a process is patched to call the stub, which added only the times. | The stub has a new function that adds the rest, for up to 4,000 threads. The old one stays for older images, whose patched processes keep calling it. |
 | `wait4` gave only what a child had used since the move, so `time` printed too little. | Only `getrusage` was corrected. | The tracer adds the rest. |
 | `/proc/thread-self` showed the whole process, and in plain mode lacked `children`. | It was taken for `/proc/TID`. | It leads to `/proc/PID/task/TID`. |
+| The counters in a process's `stat`, `status` and `io` started again. | Only the start time in `stat` was corrected. | The rank opens a corrected copy of each. |
+| So did those in `sched`, `schedstat` and a thread's `io`. | The same. | A moved process that opens one stops by name. |
+| `waitid` gave only what a child had used since the move, and both waits gave nothing for a child that had ended before it. | An ended child is made anew, and exits at once. | A capture asks for its usage with `WNOWAIT`, and the tracer adds that. |
+| A file's `ctime` was the time of the restore, so `max(files, key=os.path.getctime)` chose another file. | Nothing can set a `ctime`. | Until the file next changes, the tracer shows the one that the rank has seen, or else the file's `mtime`. |
+| A folder on a host's own disk was listed in the new host's order. | The order depends on the file system's history and on a random seed. | The image has a checksum of each name that the rank has listed there, and the tracer gives that order again. |
 
 **Cost.** A capture after a listing of 10,000 names took 15 to 23 ms, against 6 to 8 (three runs each). A polled `getrusage` takes 1.2 to 1.3 µs from Python, against 1.1 to 1.4 (three runs each).
 After a move, a `wait4` that asks for the usage stops twice, which was not measured.
 
-**Still open.** The counters in `/proc` start again. A corrected copy of each such file, as `stat` has for its start time, was not built. [The manual](../../docs/limits.md#what-changes-at-a-move) lists more of the kind,
-among them the order of a listing and the numbers of closed files outside the rank's own folders.
+**Options that lost.** To show `mtime` as `ctime` from the start needs no notes, and to sort every outside listing needs none either. But both change what a rank that never moves sees,
+so its answer could differ from `mpiexec`'s. A folder on a file server has one order on all hosts, and is left alone.
 
-**Test.** `tests/snapshot/test_moves.py` has one for each row. What is open is in `tests/known_issues/test_moves.py`.
+**What a move still changes** is in [the manual](../../docs/limits.md#what-changes-at-a-move). It is what two hosts differ in under `mpiexec` too, and times that no two runs share.
+One case is an estimate: a file whose last change before the move was a rename or a `chmod`, and about which the rank had never asked, shows the time of its last write.
+
+**Test.** `tests/snapshot/test_moves.py` and `tests/snapshot/test_counters.py` have one for each row.

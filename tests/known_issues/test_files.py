@@ -1,37 +1,20 @@
 """Known issues of a job's files."""
 
 import os
-import sys
 import tempfile
 from contextlib import suppress
 
 import pytest
 
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError
-from ebbtide.snapshot import sources
-from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.file_events import Remove
 from tests.directory.rig import Job
 from tests.directory.test_closed_files import kept_in_the_directory
 from tests.snapshot.hosts import HOSTS
-from tests.snapshot.rig import Run
-from tests.snapshot.test_names_and_ids import LUSTRE, PRELUDE, UNTIL_THE_GATE_OPENS
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("only a message shows that a rank may have heard from another")
-async def test_a_removed_file_is_not_moved_if_a_rank_may_have_heard_through_a_file_that_another_has_it(monkeypatch):
-    monkeypatch.setattr(sources, "_file_system", lambda path: LUSTRE)
-    code, has_moved = "kept = open('scratch', 'x'); os.path.exists('opened'); os.unlink('scratch')", False
-    async with Run(sys.executable, "-Ic", PRELUDE + code + UNTIL_THE_GATE_OPENS, count_received=lambda: 0) as run:
-        await run.until_printed()
-        with suppress(Unsavable):
-            await run.move()
-            has_moved = True
-    assert not has_moved
 
 
 @known("a call that races with its folder's rename may have landed anywhere")

@@ -18,9 +18,3 @@ async def test_a_rank_does_not_load_another_hosts_version_of_a_library(tmp_path)
 
     install(1)
     await expect_no_difference("", f"print(ctypes.CDLL('{tmp_path}/libk.so').version())", lambda: install(2))
-
-
-@known("the kernel starts a restored process's counters at zero, and only `getrusage` is corrected")
-async def test_the_count_of_page_faults_in_proc_goes_on_after_a_move():
-    before = "page = mmap.mmap(-1, 4096)\nfor _ in range(30_000): page[0] = 1; page.madvise(mmap.MADV_DONTNEED)"
-    await expect_no_difference(before, "print(int(open('/proc/self/stat').read().split()[9]) >= 30_000)")

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from ebbtide.base import linux
-from ebbtide.snapshot import head, known_files, proc_copies, rank, sources, timers, tracer
+from ebbtide.snapshot import file_systems, head, known_files, proc_copies, rank, timers, tracer
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
 from ebbtide.snapshot.ptrace import Task
@@ -101,7 +101,7 @@ async def test_a_rank_runs_on_while_its_hosts_copy_of_a_huge_input_is_hashed(tmp
 
 
 async def test_an_unhashed_input_on_a_file_server_must_be_untouched(tmp_path, may_hash, monkeypatch):
-    monkeypatch.setattr(sources, "_LOCAL", ())
+    monkeypatch.setattr(file_systems, "_LOCAL", ())
     async with reading(mesh := tmp_path / "mesh") as run:
         await run.until_printed()
         await run.move()

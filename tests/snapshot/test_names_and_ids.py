@@ -1,20 +1,17 @@
 """Files that have lost their names, the locks of mappings, and the process ids of different ranks."""
 
-import itertools
 import os
 import sys
-from contextlib import nullcontext
 
 import pytest
 
-from ebbtide.snapshot import limits, sources
+from ebbtide.snapshot import limits
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
 from tests.snapshot.hosts import Host
 from tests.snapshot.rig import Run
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS
 
-LUSTRE = 0x0BD00BD0
 PRELUDE = """
 import ctypes, fcntl, mmap, os, time
 libc, file = ctypes.CDLL(None), open("f", "w+b", 0)
@@ -90,19 +87,6 @@ async def test_a_mapping_keeps_the_lock_of_its_own_open_file_and_no_other(mapped
     before = lock * is_locked_first + f"libc.mmap(None, 1, 3, mmap.MAP_PRIVATE, {mapped}.fileno(), None)"
     after = lock * (not is_locked_first) + "file.close(), print(libc.flock(os.open('f', 0), 6))"
     assert await across_a_move(before, after) == answer
-
-
-@pytest.mark.parametrize("hears_from_another", [False, True])
-async def test_on_a_cluster_file_system_only_a_deleted_file_that_no_other_rank_can_have_opened_is_saved(
-    monkeypatch, hears_from_another
-):
-    monkeypatch.setattr(sources, "_file_system", lambda path: LUSTRE)
-    script = PRELUDE + "kept = open('scratch', 'x'); os.unlink('scratch')" + UNTIL_THE_GATE_OPENS
-    messages = itertools.count(step=hears_from_another)
-    async with Run(sys.executable, "-Ic", script, count_received=lambda: next(messages)) as run:
-        await run.until_printed()
-        with pytest.raises(Unsavable, match=r"another host may hold.*scratch") if hears_from_another else nullcontext():
-            await run.move()
 
 
 async def ids_of_children(count, pid_max=None):

@@ -5,6 +5,7 @@ does in an inner loop, is patched to call the stub instead, which adds the same 
 """
 
 import ctypes
+import os
 import resource
 import struct
 import time
@@ -12,7 +13,7 @@ from contextlib import suppress
 from itertools import pairwise
 
 from ebbtide.snapshot import clocks, procfs, stub, vdso, x86_64
-from ebbtide.snapshot.head import Counts
+from ebbtide.snapshot.head import Counts, Process
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
@@ -36,10 +37,11 @@ STOPS: dict[str, When] = {
     "getrusage": [[NOT_FROM_THE_STUB], [Test(0, [resource.RUSAGE_CHILDREN & 0xFFFFFFFF])]],
     "times": ALWAYS,
     "wait4": [[Test(3, [0], negated=True)]],
+    "waitid": [[Test(4, [0], negated=True)]],
 }
 _COUNTS, _COUNTS_AT = struct.Struct("14q"), 32
+_CHILD_AT = 16  # in a `siginfo`
 _OF_A_THREAD = 4  # in the id of a CPU clock
-_TIME_FIELDS = 14, 15, 16, 17  # of /proc/PID/stat
 _POLLS, _POLLS_WITHIN_NS = 100, 100 * 10**6  # so many readings within this much CPU time count as polling
 _STOP_WITHIN_S = 0.05
 
@@ -55,9 +57,22 @@ def used_ns(pid: int) -> int:
     return int(used[0] * 10**9 + used[1])
 
 
-def of_ended_ns(pid: int) -> int:
-    """What a process that has not been waited for has used, with its own children."""
-    return sum(int(procfs.stat(pid)[field]) for field in _TIME_FIELDS) * clocks.TICK_NS
+def in_usage_ns(usage: bytes) -> int:
+    """The user and system time in a `rusage`."""
+    used = struct.unpack_from("4q", usage)
+    return int(sum(used[::2]) * 10**9 + sum(used[1::2]) * 1000)
+
+
+def ask_about_ended(tree: Tree, leader: Task, process: Process) -> None:
+    """Notes in the image what each child that has not been waited for has used. The leader must be `borrowed`."""
+    for child in process.ended_children:
+        kernels_id, only_asks = tree.host_id(child.id) if tree.plain else child.id, os.WEXITED | os.WNOWAIT | os.WNOHANG
+        usage = stub.ask(leader, _COUNTS_AT + _COUNTS.size, "waitid", os.P_PID, kernels_id, 0, only_asks, stub.DATA_AT)
+        cpu_ns, counted = in_usage_ns(usage), Counts(_COUNTS.unpack_from(usage, _COUNTS_AT))
+        earlier_ns, earlier = leader.process.earlier_of_ended.get(child.id, (0, Counts()))
+        child.cpu_ns, child.counts = cpu_ns + earlier_ns, counted + earlier
+        process.children_cpu_ns += cpu_ns
+        process.children_counts += counted
 
 
 def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> None:
@@ -84,12 +99,15 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> No
                 _patch(tree, task, name, after.ip)
 
     def add_to_childs(after: Registers) -> None:
-        if earlier := task.process.earlier_of_ended.pop(after.result, None):
-            add(task, arguments[3], earlier[0], unit_ns=1000)
-            total = Counts(_COUNTS.unpack(task.read(arguments[3] + _COUNTS_AT, _COUNTS.size))) + earlier[1]
-            task.write(arguments[3] + _COUNTS_AT, _COUNTS.pack(*total.words))
+        child, address, earlier_of = after.result, arguments[3], task.process.earlier_of_ended
+        if name == "waitid" and not after.result and arguments[2]:
+            child, address = struct.unpack("i", task.read(arguments[2] + _CHILD_AT, 4))[0], arguments[4]
+        if earlier := earlier_of.get(child):
+            add(task, address, earlier[0], unit_ns=1000)
+            total = Counts(_COUNTS.unpack(task.read(address + _COUNTS_AT, _COUNTS.size))) + earlier[1]
+            task.write(address + _COUNTS_AT, _COUNTS.pack(*total.words))
 
-    task.at_return.append({"times": add_to_times, "wait4": add_to_childs}.get(name, add_to_reading))
+    task.at_return.append(add_to_times if name == "times" else add_to_reading if name in _READINGS else add_to_childs)
 
 
 def add(task: Task, address: int, nanoseconds: int, unit_ns: int = 1) -> None:

@@ -2,10 +2,16 @@
 
 The loader knows a library by these, SQLite its database, and `rmtree` the folder that it has just looked at. So an
 image has those of every file that the rank holds, maps, has listed or has asked about, and the tracer corrects `stat`.
+
+A restore cannot set a file's `ctime`, so that is corrected too, until the file next changes. And a folder on a host's
+own disk keeps the order in which the rank has listed it.
 """
 
 import itertools
 import os
+import time
+import zlib
+from array import array
 from contextlib import suppress
 
 from ebbtide.snapshot import procfs
@@ -20,7 +26,6 @@ _NUMBER_BITS = 48  # a file that has got a number that is taken is shown with ot
 
 class Identities:
     def __init__(self, view: View) -> None:
-        self.differ = False  # from the kernel's
         self._view = view
         self._known: dict[Inode, Inode] = {}  # by the kernel's
         self._taken: set[Inode] = set()
@@ -29,6 +34,10 @@ class Identities:
         self._seen: set[str] = set()
         self._seen_elsewhere: dict[str, None] = {}  # the latest last
         self._listed: set[str] = set()  # folders
+        self._change_times: dict[Inode, tuple[int, int]] = {}  # the `mtime` and `ctime` before the restore
+        self._restored_ns = 0
+        self._orders: dict[bytes, bytes] = {}  # by folder, a checksum of each name
+        self._restored_orders: dict[bytes, bytes] = {}
 
     def known(self, now: Inode) -> Inode:
         """The identity by which the rank knows a file."""
@@ -42,6 +51,26 @@ class Identities:
 
     def of(self, path: str) -> Inode:
         return self.known(procfs.inode(os.lstat(path)))
+
+    def change_time_ns(self, now: Inode, modified_ns: int, changed_ns: int, is_own: bool) -> int:
+        """As the rank is to see it. A restored file of its own that it has not asked about shows its `mtime`."""
+        if changed_ns > self._restored_ns:
+            return changed_ns
+        was_modified_ns, was_changed_ns = self._change_times.get(self.known(now), (None, 0))
+        return was_changed_ns if was_modified_ns == modified_ns else modified_ns if is_own else changed_ns
+
+    def note_times(self, head: Head, status: os.stat_result, is_own: bool = True) -> None:
+        now, modified_ns = procfs.inode(status), status.st_mtime_ns
+        shown_ns = self.change_time_ns(now, modified_ns, status.st_ctime_ns, is_own)
+        head.change_times.append((self.known(now), modified_ns, shown_ns))
+
+    def note_order(self, folder: str, link: str) -> None:
+        """The rank is about to list a folder of the host's, which another host may have in another order."""
+        with suppress(OSError):
+            self._orders[os.fsencode(folder)] = array("I", map(zlib.crc32, os.listdir(os.fsencode(link)))).tobytes()
+
+    def restored_order(self, folder: str) -> bytes | None:
+        return self._restored_orders.get(os.fsencode(folder))
 
     def note(self, path: str) -> None:
         """The rank asks about this path of the host's."""
@@ -70,12 +99,15 @@ class Identities:
                 self._listed.add(renamed)
 
     def save(self, head: Head) -> None:
-        head.retired_inodes = sorted(self._retired)
+        head.retired_inodes, head.orders = sorted(self._retired), self._orders | self._restored_orders
         for path in [*sorted(self._seen), *self._seen_elsewhere]:
             try:
-                head.seen_inodes[os.fsencode(self._view.inside(path))] = self.of(path)
+                status = os.lstat(path)
             except OSError:
                 self._seen.discard(path)
+                continue
+            head.seen_inodes[os.fsencode(self._view.inside(path))] = self.known(procfs.inode(status))
+            self.note_times(head, status, is_own=path in self._seen)
         self._listed &= self._seen
         for path in sorted(self._listed):
             numbers = {entry: self.known(now)[1] for entry, now in _inodes_in(path).items()}
@@ -84,7 +116,8 @@ class Identities:
     def restore(self, head: Head) -> None:
         """For the files that are found by name. The others are passed to `keep`."""
         self._retired, self._taken = set(head.retired_inodes), set(head.retired_inodes)
-        self.differ = bool(self._retired) or any(file.inode for file in head.nameless)
+        self._change_times = {inode: (modified_ns, changed_ns) for inode, modified_ns, changed_ns in head.change_times}
+        self._restored_orders = head.orders
         for name, old in [*head.inodes.items(), *head.seen_inodes.items()]:
             path = self._view.outside(os.fsdecode(name))
             with suppress(OSError):
@@ -105,9 +138,12 @@ class Identities:
                 if entry in numbers and now not in self._known and old not in self._taken:
                     self.keep(now, old)
 
+    def end_restore(self) -> None:
+        """A later `ctime` is the rank's own doing. A file server's clock may be ahead of the host's."""
+        self._restored_ns = max(time.time_ns(), os.stat(self._view.job_folder).st_ctime_ns)
+
     def keep(self, now: Inode, old: Inode) -> None:
         self._taken.add(old)
-        self.differ |= now != old
         if self._known.setdefault(now, old) != old:
             self._retired.add(old)
 

@@ -2,6 +2,9 @@
 
 A file system's order depends on its type, its history and a random seed. So the tracer answers `getdents64`, with the
 inode numbers that the rank knows. As on ext4, a position is the hash of a name, and outlasts changes to the folder.
+
+Any other folder has the kernel's order, as under `mpiexec`. If it lies on the host's own disk, the tracer notes that
+order, and gives it again after a move.
 """
 
 import bisect
@@ -10,9 +13,10 @@ import errno
 import os
 import struct
 import zlib
+from array import array
 from contextlib import suppress
 
-from ebbtide.snapshot import missed_files, procfs, restorable, withheld
+from ebbtide.snapshot import file_systems, missed_files, procfs, restorable, withheld
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -29,13 +33,18 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     descriptor, address, room = as_int(registers.arguments[0]), registers.arguments[1], as_int(registers.arguments[2])
     link = f"/proc/{task.tid}/fd/{descriptor}"
     path, stand_in = tree.view.from_kernel(os.readlink(link)), tree.setup.stand_in
-    if not ((other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path)):
+    is_own = (other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path)
+    if not (is_own or tree.view.is_watched(path)):
         return False
     (position, flags), inode = procfs.position_and_flags(task.tid, descriptor), procfs.inode(os.stat(link))
     if flags & os.O_PATH:
         return False
+    if (order := None if is_own else tree.identities.restored_order(path)) is None and not is_own:
+        if not position and file_systems.is_local(f"{path}/"):
+            tree.identities.note_order(path, link)
+        return False
     if not (listing := tree.listings.pop(inode, None)) or not position:
-        named, found = _read(tree, link, path), dict[int, bytes]()
+        named, found = _read(tree, link, path, order), dict[int, bytes]()
         is_an_import = stand_in and missed_files.is_an_import(tree, stand_in, task.pid, path, flags)
         if stand_in and other:
             with suppress(OSError):  # the machine lacks it
@@ -65,8 +74,10 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     return True
 
 
-def _read(tree: Tree, link: str, path: str) -> dict[bytes, tuple[int, bytes]]:
-    """Each name, with its position and its entry."""
+def _read(tree: Tree, link: str, path: str, order: bytes | None = None) -> dict[bytes, tuple[int, bytes]]:
+    """Each name, with its position and its entry. The names of a host's folder that are in its `order` come first."""
+    places = {checksum: place for place, checksum in enumerate(array("I", order or b""), 3)}
+    first_new = max(places.values(), default=2) + 1
     found, device, buffer = {}, os.stat(link).st_dev, ctypes.create_string_buffer(1 << 15)
     folder = restorable.open_as_before(link, os.O_RDONLY | os.O_DIRECTORY)
     try:
@@ -75,8 +86,9 @@ def _read(tree: Tree, link: str, path: str) -> dict[bytes, tuple[int, bytes]]:
             while at < count:
                 number, _, size, kind = _ENTRY.unpack_from(entries, at)
                 name, at = entries[at + _ENTRY.size : at + size].partition(b"\0")[0], at + size
-                position = _FIRST.get(name) or 3 + zlib.crc32(name) % _POSITIONS
-                if name not in _FIRST:
+                position = _FIRST.get(name) or places.get(checksum := zlib.crc32(name))
+                position = position or first_new + checksum % (_POSITIONS + 3 - first_new)
+                if name not in _FIRST and order is None:
                     tree.identities.note_listed(f"{path}/{os.fsdecode(name)}")
                 if kind == _LINK and withheld.at(f"{path}/{os.fsdecode(name)}"):
                     kind = _FILE

@@ -12,7 +12,18 @@ import socket
 import struct
 from contextlib import suppress
 
-from ebbtide.snapshot import clocks, cpu_time, plain_ids, proc_copies, procfs, robust_mutexes, seccomp, stub, vdso
+from ebbtide.snapshot import (
+    clocks,
+    cpu_time,
+    plain_ids,
+    proc_copies,
+    proc_counters,
+    procfs,
+    robust_mutexes,
+    seccomp,
+    stub,
+    vdso,
+)
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.path_calls import PATH_CALLS, UNIX_FAMILY, NamedPath, named_paths, open_flags
@@ -114,13 +125,10 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
         target = os.fsencode(names.get(first.host) or view.read_proc_link(first.host))
         _answer(task, arguments[first.argument + 1], target[: as_int(arguments[first.argument + 2])])
     on_host = {path.argument: path.host for path in paths if path.needs_namespaces}
-    is_opened = tree.restored and open_flags(name, arguments) is not None
-    if (
-        is_opened
-        and plain_ids.SHOWS_IDS.fullmatch(first.host)
-        and (copy := proc_copies.to_open(tree, task, first.host))
-    ):
-        on_host[first.argument] = copy
+    if tree.restored and open_flags(name, arguments) is not None:
+        differs = proc_counters.must_be_corrected(tree, first.host) or plain_ids.SHOWS_IDS.fullmatch(first.host)
+        if differs and (copy := proc_copies.to_open(tree, task, first.host)):
+            on_host[first.argument] = copy
     if name != "execve" or not _start_interpreter(tree, task, registers, first):
         rewrite_paths(tree, task, name, registers, paths, on_host)
 

@@ -12,7 +12,7 @@ import socket
 import struct
 from collections.abc import Callable
 
-from ebbtide.snapshot import procfs, seccomp, start_times
+from ebbtide.snapshot import seccomp
 from ebbtide.snapshot.cpu_time import NOT_FROM_THE_STUB
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.own_kills import READS
@@ -103,17 +103,16 @@ def translate_event(tree: Tree, event: bytes) -> bytes:
     return SIGNAL_EVENT.pack(value, number, how, tree.host_id(thread) if how == SIGEV_THREAD_ID else thread)
 
 
-def translated(tree: Tree, path: str) -> str:
+def translated(tree: Tree, path: str, text: str) -> str:
     """The text of a file in /proc that `SHOWS_IDS`, as `ps` reads them."""
 
     def translate(text: str, count: int = 0) -> str:
         return re.sub(r"\d+", lambda number: str(tree.inner_id(int(number[0]))), text, count=count)
 
-    text = procfs.read(path)
     if path.endswith("status"):
         return _STATUS_IDS.sub(lambda line: translate(line[0]), text)
     if path.endswith("stat"):  # the id, the name in brackets, the state, the parent, the group and the session
-        start, _, rest = start_times.corrected(tree, int(text.split()[0]), text).rpartition(")")
+        start, _, rest = text.rpartition(")")
         return f"{translate(start, 1)}){translate(rest, 3)}"
     return translate(text)
 

@@ -1,4 +1,4 @@
-"""Where a file in /proc would show a restored rank the kernel's ids or start times, the rank opens a corrected copy.
+"""Where a file in /proc would show a restored rank the kernel's ids or counters, the rank opens a corrected copy.
 
 As the kernel does with its own text, the tracer writes the copy anew whenever it is read from its start. The copy is
 deleted at once, and its last name says which file it shows, in the rank's ids.
@@ -14,7 +14,7 @@ from contextlib import suppress
 from functools import partial
 
 from ebbtide.base.beneath import held
-from ebbtide.snapshot import plain_ids, procfs, seccomp, start_times
+from ebbtide.snapshot import plain_ids, proc_counters, procfs, seccomp
 from ebbtide.snapshot.head import Head, Nameless, RegularFile
 from ebbtide.snapshot.path_calls import NamedPath
 from ebbtide.snapshot.ptrace import Task, as_int
@@ -36,9 +36,7 @@ _MOST_DESCRIPTORS = 16  # that get a filter each, since the kernel limits the le
 
 def on_open(tree: Tree, task: Task, registers: Registers, path: NamedPath) -> None:
     """With namespaces. Without them, `plain` rewrites the path."""
-    found = re.fullmatch(r"/proc/(\d+)(?:/task/\d+)?/stat", path.host)
-    is_restored = found and (other := tree.tasks.get(int(found[1]))) and other.process.start_ticks
-    if is_restored and (copy := to_open(tree, task, path.host)):
+    if proc_counters.must_be_corrected(tree, path.host) and (copy := to_open(tree, task, path.host)):
         name = os.fsencode(tree.view.inside(copy)) + b"\0"
         task.write_anywhere(at := registers.below_stack(len(name)), name)
         task.change_arguments(registers, {path.argument: at})
@@ -117,8 +115,7 @@ def _stop_uses(task: Task, descriptor: int) -> None:
 def _text(tree: Tree, task: Task, path: str) -> bytes | None:
     host = re.sub(r"\d+", lambda number: str(tree.host_id(int(number[0]))), path)
     with suppress(FileNotFoundError, ProcessLookupError):
-        if tree.plain:
-            return os.fsencode(plain_ids.translated(tree, host))
-        text = procfs.read(f"/proc/{task.tid}/root{path}")
-        return os.fsencode(start_times.corrected(tree, int(host.split("/")[2]), text))
+        text = proc_counters.corrected(tree, host, procfs.read(host if tree.plain else f"/proc/{task.tid}/root{path}"))
+        shows_ids = tree.plain and plain_ids.SHOWS_IDS.fullmatch(host)
+        return os.fsencode(plain_ids.translated(tree, host, text) if shows_ids else text)
     return None

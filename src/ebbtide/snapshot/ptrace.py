@@ -12,12 +12,12 @@ import signal
 import struct
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from ebbtide.snapshot import procfs, x86_64
 from ebbtide.snapshot.head import Counts, Unfinished
@@ -164,12 +164,14 @@ class ProcessNotes(Struct):
     heeds_timeouts: bool = False  # see `interrupted`
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
-    start_ticks: int = 0  # of a restored one; see `start_times`
+    start_ticks: int = 0  # of a restored one; for this and the next two, see `proc_counters`
+    earlier_peaks: dict[str, int] = {}
+    earlier_io: Counter[str] = field(default_factory=Counter)
     earlier_cpu_ns: int = 0  # what it used before it was restored
     earlier_children_cpu_ns: int = 0  # and what its ended children did
     earlier_counts: Counts = Counts()
     earlier_children_counts: Counts = Counts()
-    restored_parent: "ProcessNotes | None" = None  # which inherits all four
+    restored_parent: "ProcessNotes | None" = None  # which inherits those times, counts and transfers
     earlier_of_ended: dict[int, tuple[int, Counts]] = {}  # by child, for `wait4`
     cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
@@ -182,7 +184,7 @@ class ProcessNotes(Struct):
     def on_exec(self) -> None:
         if self.program_copy:
             self.program_copy.unlink(missing_ok=True)
-        self.lost_program = self.program_copy = None
+        self.lost_program, self.program_copy, self.earlier_peaks = None, None, {}
         self.program, self.vdso_at, self.map_origins = "", 0, {}
 
     def on_end(self, own_id: int) -> None:
@@ -191,6 +193,7 @@ class ProcessNotes(Struct):
             parent.earlier_of_ended[own_id] = cpu_ns, (counts := self.earlier_counts + self.earlier_children_counts)
             parent.earlier_children_cpu_ns += cpu_ns
             parent.earlier_children_counts += counts
+            parent.earlier_io += self.earlier_io
 
 
 class Task:
