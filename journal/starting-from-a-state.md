@@ -1,5 +1,7 @@
 # Starting new processes from something other than an image
 
+**Partly superseded:** [`ebbtide.run` takes a class](run-takes-a-class.md), and [no job goes on from a checkpoint of 0.5.0](bugs/job-of-0-5-0-resumes-with-its-error.md).
+
 An image needs no knowledge of the job. But `--from`, `ebbtide.run`, `state_only` and the checkpoints of earlier releases all start new processes. Release 0.5.0 rebuilt and merged
 variables for them, and that caused many of its silent wrong answers. Now each takes a short, stated list of things, and refuses what it sees beyond that.
 

@@ -1,6 +1,6 @@
 # `--from` and `check` pass wrong jobs
 
-Status: partly fixed
+Status: fixed
 
 **Found by** independent testers (models).
 
@@ -11,12 +11,20 @@ Status: partly fixed
 | `check` passed an input that a cluster would not get. | Its blocks could open any file. | They get only the inputs that the trial build made. |
 | `check` ignored a job file's `python`. | The key was not passed on. | The command repeats itself in that Python. |
 
-**Tests.** `tests/rank/test_variables.py`, `tests/job/test_check.py` and `tests/live/test_needs.py`.
+Three things remained. Two of them are no bugs.
 
-**Still open.** `--from` drops what a job has kept within an installed package, and takes a file whose end was still in a library's buffer, as gzip's is, without that end.
-`check` only names a file whose contents follow the clock, since it cannot tell an answer from a log. `tests/known_issues/test_other_starts.py` shows all three.
+**`check` only named a file that follows the clock.** A log of the time taken and an answer drawn from the clock can have the same bytes, so no rule can tell them apart.
+It also sorted a file's lines before comparing them, which passed a shuffled list, and it overlooked a file that only the moved run had written.
 
-No rule can mend the first or the last without failing right jobs. Every package fills caches as it is used, and those look like a tally. A log of the time taken and an answer drawn from the clock can have the same bytes.
-A prototype compared the plain globals of all loaded packages round eight right calls of SciPy, h5py and Numba. It found the tally, but also four of Numba's own, among them the counter `_unique_var_count`.
+Now any file whose bytes differ fails the check, unless `--varies` names it. That holds for programs too. The cost is one option for a solver that writes times into its log, and the failure prints that option.
+The three further runs that told a generator from the clock are gone. One repeat remains, and only chooses the hint.
+
+**`--from` drops what a job has kept within an installed package.** So does any restart file under `mpiexec`. `--from` promises only states and files, and says so at each use.
+A prototype compared the plain globals of all loaded packages round eight right calls of SciPy, h5py and Numba. It found a tally, but also four of Numba's own, among them the counter `_unique_var_count`.
 Leaving out private names would pass those eight, and miss any private tally. Each look took 45 to 136 ms on a busy host, which every rank would pay at every save. It was not kept.
-A gzip stream's end does not exist until it is closed, as after a kill under `mpiexec`; closing it at a save would change the file of a job that goes on.
+
+**A stopped job's gzip file lacks its end.** That does not exist until the file is closed, as after a kill under `mpiexec`. Closing it at a save would change the file of a job that goes on.
+
+The [manual](../../docs/data.md#starting-from-another-job) states both.
+
+**Tests.** `tests/rank/test_variables.py`, `tests/job/test_check.py`, `tests/launcher/test_local.py` and `tests/live/test_needs.py`.

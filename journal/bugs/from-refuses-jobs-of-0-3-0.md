@@ -1,6 +1,6 @@
 # `--from` refuses a job of 0.2.0 or 0.3.0 that wrote no file
 
-Status: partly fixed
+Status: fixed
 
 **Found by** two independent testers (models). The refusal said that the job "has files that cannot be given to processes, such as .".
 
@@ -12,6 +12,7 @@ Status: partly fixed
 
 Stopping the new job at its first use of a missing file, as 0.5.0 did, was considered and not built: a job that first asks whether its tally exists would never open it.
 
-**Still open.** A job that wrote no file needs `--variables new` too.
+**The rule.** `--from` needs `--variables new` for [any job that 0.5.0 or earlier saved](job-of-0-5-0-resumes-with-its-error.md), since none of those checkpoints shows whether its states are all that the job had.
+So the refusal is right, whether or not the job wrote a file.
 
-**Test.** `tests/data/test_origin.py` has the message, and `tests/known_issues/test_older_origin.py` the refusal.
+**Test.** `tests/data/test_origin.py`.

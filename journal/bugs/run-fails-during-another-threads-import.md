@@ -10,4 +10,4 @@ Status: fixed
 
 **Cost.** Not measured. A copy of a dictionary replaces a list of its items.
 
-**Test.** `tests/job/test_imports_meanwhile.py`.
+**Test.** None is left: the code went when `ebbtide.run` [stopped looking at modules](../run-takes-a-class.md).

@@ -11,4 +11,4 @@ Blocks also got the caller's scratch name, from a dict that its class leaves out
 
 **Cost.** Its effect on speed was not measured.
 
-**Test.** `tests/job/test_callers_changes.py`.
+**Test.** None is left: `ebbtide.run` [no longer looks at caches](../run-takes-a-class.md).

@@ -125,13 +125,30 @@ def test_a_file_that_comes_out_differently_is_named(checked):
     assert not report.ok and "the file count has other contents" in report.summary
 
 
-def test_unseeded_numbers_in_a_file_fail_and_the_time_in_a_log_is_only_named(checked):
-    draws = "np.random.default_rng().random() + random.random() + np.random.rand()"
-    report = checked("pass", f"block.index or np.save('answer', {draws})", iterations=1)
-    assert not report.ok and "answer.npy" in report.summary and "not seeded" in report.summary
-    took = "block.index or open('log', 'w').write(f'{self.began} {self.now() - self.began:.0f}') and None"
-    report = checked("pass", took, "import time; self.now, self.began = time.time, time.time()", iterations=1)
-    assert report.ok and "the file log differs from run to run" in report.summary
+@pytest.mark.parametrize(
+    "write",
+    [
+        "open('answer', 'w').write(str(__import__('time').time_ns()))",
+        "open('answer', 'w').writelines(random.sample([f'{n}\\n' for n in range(99)], 99))",
+    ],
+    ids=["the clock", "the order of its lines"],
+)
+def test_a_file_that_differs_even_between_plain_runs_fails_the_check(checked, write):
+    report = checked("pass", f"block.index or {write} and None", iterations=1)
+    assert not report.ok and "Two plain runs differ too" in report.summary and "--varies answer" in report.summary
+
+
+def test_varies_excuses_only_the_files_that_it_names(checked):
+    names = "'a [1].log', 'logs/deep/b', 'c.tmp', 'd.tmp.kept'"
+    step = f"block.index or os.makedirs('logs/deep') or [open(name, 'w').write(str(MOVED)) for name in ({names})]"
+    varies = ["./a [1].log", "logs/", "*.tmp"]
+    assert checked(step, iterations=1, varies=varies).summary.splitlines()[2].endswith("it: --varies d.tmp.kept")
+    assert checked(step, iterations=1, varies=[*varies, "d*"]).ok
+
+
+def test_a_file_that_only_the_moved_run_writes_is_named(checked):
+    report = checked("MOVED and not block.index and open('extra', 'w')", iterations=1)
+    assert not report.ok and "the plain run leaves no file extra" in report.summary
 
 
 def test_a_false_claim_that_state_is_all_is_found_in_a_file(tmp_path):

@@ -35,9 +35,9 @@ def test_nothing_outlives_a_caller_that_is_killed(seams, stop, tmp_path):
     eventually(lambda: not any(map(is_running, family)) and not os.listdir(tmp_path))
 
 
-def check(seams, folder, script, status):
+def check(seams, folder, script, status, options=()):
     shutil.copy(seams / "seams", folder)
-    done = run_command("check", "--json", "-n", 2, "--", "sh", "-c", script, cwd=folder, status=status)
+    done = run_command("check", "--json", *options, "-n", 2, "--", "sh", "-c", script, cwd=folder, status=status)
     assert os.listdir(folder) == ["seams"]
     return json.loads(done.stdout)
 
@@ -46,6 +46,12 @@ def test_check_passes_a_program_that_moves_and_sets_aside_what_varies_by_itself(
     report = check(seams, tmp_path, "date +%s%N; exec ./seams async_io 150", status=0)
     assert report["summary"].startswith("The program can be moved") and report["moves"]
     assert report["varying"] == [f"line 1 of rank {rank}'s standard output" for rank in range(2)]
+
+
+def test_check_fails_on_a_file_that_varies_by_itself_unless_that_is_named(seams, tmp_path):
+    script = "date +%s%N > time-$PMI_RANK; exec ./seams plain 150"
+    assert "name it: --varies time-1" in check(seams, tmp_path, script, 1, ["--varies", "time-0"])["summary"]
+    assert check(seams, tmp_path, script, 0, ["--varies", "time-*"])["ok"]
 
 
 def test_check_names_what_a_move_changes(seams, tmp_path):

@@ -23,7 +23,8 @@ RATE = 1
 {top}
 
 class Job(ebbtide.Job):
-    blocks, gain = 2, 1
+    gain = 1
+    def __init__(self): self.blocks = 2
     def setup(self, block): return {{}}
     def step(self, block, state): return block.emit(see(self, block)) is None
 
@@ -232,3 +233,13 @@ def test_a_daemon_thread_does_not_crash_a_block_that_waits_for_the_others_to_exi
             return block.index
     """
     assert seen(tmp_path, top) == [0, 1]
+
+
+def test_threads_may_make_jobs_and_run_them_at_once(tmp_path):
+    main = """
+        from concurrent.futures import ThreadPoolExecutor
+        with ThreadPoolExecutor(10) as pool:
+            list(pool.map(lambda _: Job(), range(20_000)))
+            print(list(pool.map(lambda _: ebbtide.run(Job).iterations, range(4))))
+    """
+    assert seen(tmp_path, "def see(*_): return 1", main) == [1] * 4

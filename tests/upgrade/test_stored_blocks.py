@@ -1,7 +1,4 @@
-"""Ranks go on from what 0.5.0 saved if its variables are plain, and otherwise ask for a start from setup.
-
-`python -m tests.upgrade.test_stored_blocks FILE` tries every job in another file from `make_stored_blocks.py`.
-"""
+"""Ranks do not go on from what 0.5.0 saved, unless the user says that its states are enough."""
 
 import json
 import lzma
@@ -22,14 +19,14 @@ from ebbtide.rank.local import LocalRanks
 from tests.corpus.harness import HABITS
 from tests.corpus.writing import installed
 
-STORED = Path(__file__).with_name("blocks-0.5.0.xz")
+SOUND = "whole_solvers.example-integrate"
 
 
-def read(file):
-    return msgspec.msgpack.decode(lzma.decompress(Path(file).read_bytes()))
+def stored(name):
+    return msgspec.msgpack.decode(lzma.decompress(Path(__file__).with_name("blocks-0.5.0.xz").read_bytes()))[name]
 
 
-def second_half(name, saved=()):
+def second_half(name, saved=(), inherits=None):
     """What the job gives, if it goes on from those blocks or else runs from setup."""
     with tempfile.TemporaryDirectory() as top:
         (folder := Path(top, "job")).mkdir()
@@ -43,8 +40,8 @@ def second_half(name, saved=()):
         with mock.patch.dict(os.environ, path), LocalRanks(spec.blocks, subprocess.DEVNULL) as ranks:
             for end in ranks.ends:
                 end.start(spec, str(folder))
-            for end, pieces in zip(ranks.ends, saved, strict=False):
-                end.adopt(*pieces)
+            for end, (state, variables, _) in zip(ranks.ends, saved, strict=False):
+                end.adopt(state, variables, inherits)
             ranks.wait() if saved else ranks.setup()
             for iteration in range(half if saved else 0, plan["steps"]):
                 ranks.step(iteration)
@@ -52,33 +49,14 @@ def second_half(name, saved=()):
     return outcome.digest, outcome.result, [tuple(output) for output in outcome.outputs if output[0] >= half]
 
 
-def resumes_rightly(name, saved):
-    return same(second_half(name, saved), second_half(name))
+# 0.5.0 saved no trace of the first one's counter, so its checkpoint looks as sound as the second's.
+@pytest.mark.parametrize("name", ["compiled_state.count_in_a_package", SOUND])
+def test_a_job_repeats_from_setup(name):
+    with pytest.raises(JobError, match="an earlier release saved the job, and its checkpoint does not show"):
+        second_half(name, stored(name))
 
 
-@pytest.mark.parametrize(
-    "name",
-    [
-        *("whole_solvers.example-integrate", "whole_solvers.port-RareGlobalNoise"),
-        *("packages.state-counter", "packages.state-list", "packages.state-tally", "packages.state-array"),
-    ],
-)
-def test_a_job_with_plain_variables_goes_on(name):
-    assert resumes_rightly(name, read(STORED)[name])
-
-
-@pytest.mark.parametrize(
-    "name",
-    ["python_objects.kept-UnusualAttributes", "compiled_libraries.static_counter", "process_settings.setting-umask"],
-)
-def test_a_job_with_anything_else_does_not(name):
-    with pytest.raises(JobError, match=r"an earlier release saved the job, and block . had changed"):
-        second_half(name, read(STORED)[name])
-
-
-if __name__ == "__main__":
-    for name, saved in read(sys.argv[1]).items():
-        try:
-            print(name, "not saved" if not saved else "right" if resumes_rightly(name, saved) else "WRONG", flush=True)
-        except JobError as error:
-            print(name, " ".join(str(error).split())[-200:], flush=True)
+def test_another_job_starts_from_the_states_only_with_new_variables():
+    with pytest.raises(JobError, match=r"an earlier release saved the job from which.*--variables new"):
+        second_half(SOUND, stored(SOUND), "changed")
+    assert same(second_half(SOUND, stored(SOUND), "new"), second_half(SOUND))

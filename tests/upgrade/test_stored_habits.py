@@ -1,4 +1,4 @@
-"""Jobs that 0.4.0 and 0.5.0 stopped go on to the right answer and files, from their checkpoints or else from setup."""
+"""Jobs that 0.4.0 and 0.5.0 stopped repeat from setup, and end with the right answer and files."""
 
 import re
 import shutil
@@ -14,8 +14,6 @@ from tests.upgrade import habits
 from tests.upgrade.test_named_cluster import only_copy
 from tests.upgrade.test_stored_cluster import Stored, resume
 
-# The jobs whose checkpoints show that states and plain variables are all that they have.
-KEEP_THEIR_WORK = {"0.4.0": set(), "0.5.0": {"OnceValue"}}
 ALONE = """
 import sys, types, habits
 job, block = getattr(habits, sys.argv[1])(), types.SimpleNamespace()
@@ -53,7 +51,7 @@ def assert_a_job_starts_from_one_only_if_states_are_enough(client, folder):
     assert run_from("ReadsBack", variables="new").state == "completed"
 
 
-@pytest.mark.parametrize("release", KEEP_THEIR_WORK)
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
 def test_every_job_ends_with_the_right_answer_and_files(release, tmp_path):
     stored, repeated = Stored(release, "habits"), set()
     with only_copy(stored, tmp_path) as cluster, cluster.client() as client:
@@ -73,4 +71,4 @@ def test_every_job_ends_with_the_right_answer_and_files(release, tmp_path):
             if any("it starts again, because an earlier release" in line.text for line in client.logs(name)):
                 repeated.add(name)
     shutil.rmtree(cluster.directory)
-    assert set(habits.NAMES) - repeated == KEEP_THEIR_WORK[release]
+    assert repeated == set(habits.NAMES)

@@ -4,13 +4,12 @@ The plain run is that of `ebbtide.run`, in a copy of the shipped files. The move
 a cluster. A job that declares `state_only` is first started again from its states, at iterations 0, 1, 4, 16 and so on.
 """
 
+import hashlib
 import math
 import os
-import re
 import shutil
 import tempfile
 import time
-from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
@@ -41,8 +40,8 @@ from ebbtide.job.outcome import Outcome, decode_outcome
 from ebbtide.job.output import Emitted
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import JobSpec, Limits
-from ebbtide.local import first_build
-from ebbtide.local.check import HOSTS
+from ebbtide.local import first_build, varying
+from ebbtide.local.check import HOSTS, SHOWN
 from ebbtide.local.messages import Disturbance, Request, Summary
 from ebbtide.local.run import LocalRun, run_locally, visible_temporary
 from ebbtide.rank import checked
@@ -56,7 +55,7 @@ SLOWNESS = 1, 4  # factors of those two, for each try until the job has been bot
 FEWEST_TO_MOVE = 3  # iterations, since the first two are ordered before a move can be prepared
 _OFTEN = Disturbance(gap_s=0.35, easing=1.5)
 _Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
-_Files = set[tuple[str, str]]
+_Files = dict[str, bytes]  # digests, by the paths from the working directory
 _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
     "Remove the declaration, or keep in `state` all that later steps read."
@@ -98,26 +97,26 @@ class _Run:
             self.given |= {(iteration, math.inf, name): array for iteration, array in by_iteration.items()}
 
 
-def _checksum(contents: bytes) -> str:
-    """The order of a file's lines does not count, since blocks may add to it in any order."""
-    return values.checksum(sorted(contents.splitlines(keepends=True)))
+def _digest(parts: Iterable[values.Buffer]) -> bytes:
+    digest = hashlib.sha256()
+    for part in parts:
+        digest.update(part)
+    return digest.digest()
 
 
 def _files_of(ended: LocalRun) -> _Files:
-    """Names with checksums. A name that several ranks have written comes with each version, and with all joined."""
-    versions = defaultdict[str, list[bytes]](list)
-    for name, parts in ended.files().items():
-        versions[re.sub(r"\.rank-\d+", "", name)].append(b"".join(parts))
-    return {(name, _checksum(one)) for name, found in versions.items() for one in (*found, b"".join(found))}
+    return {name: _digest(parts) for name, parts in ended.files().items()}
 
 
 class Runs:
     """The runs of one check. `iterations` and `stopped` describe the plain run."""
 
-    def __init__(self, spec: JobSpec, watch: Watch, shipped: Path, progress: Callable[[int], None]) -> None:
+    def __init__(
+        self, spec: JobSpec, watch: Watch, shipped: Path, varies: list[str], progress: Callable[[int], None]
+    ) -> None:
         self._spec, self._watch, self._shipped, self._progress = spec, watch, shipped, progress
         self.blocks, self.iterations, self.stopped = spec.blocks, 0, False
-        self._reported = 0
+        self._varies, self._reported = varies, 0
 
     def _spec_with(self, watch: Watch) -> JobSpec:
         return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
@@ -165,7 +164,7 @@ class Runs:
             with self._ranks(folder) as ranks:
                 ranks.emitted = emitted
                 for end, state in zip(ranks.ends, states, strict=False):
-                    end.adopt(state, None, None, "new")
+                    end.adopt(state, None, "new")
                 ranks.wait()
                 if first == self.iterations:
                     run = _Run(ranks.finish(first))
@@ -174,7 +173,7 @@ class Runs:
                 for iteration in range(first, following):
                     ranks.setup() if iteration < 0 else ranks.step(iteration)
                 states, first = ranks.states(), following
-        return run, self._written(folder)
+        return run, self._files_in(folder)
 
     def move(self, slowness: float) -> tuple[_Run, _Files, Summary]:
         def on_progress(summary: Summary) -> None:
@@ -208,33 +207,30 @@ class Runs:
         )
         return Difference(None if block == math.inf else int(block), iteration, detail), hint
 
-    def _written(self, folder: str | Path) -> _Files:
-        home = Path(folder, split_target(self._spec.entry)[0]).parent
-        files = (path for path in home.rglob("*") if path.is_file() and "__pycache__" not in path.parts)
-        return {(str(path.relative_to(home)), _checksum(path.read_bytes())) for path in files}
+    def _files_in(self, folder: str) -> _Files:
+        home, found = Path(folder, split_target(self._spec.entry)[0]).parent, _Files()
+        for path in Path(folder).rglob("*"):
+            if path.is_file() and not path.is_symlink():
+                with open(path, "rb") as file:
+                    found[os.path.relpath(path, home)] = hashlib.file_digest(file, "sha256").digest()
+        return found
 
-    def _written_again(self, **changes: Any) -> _Files:
-        usual, self._watch = self._watch, replace(self._watch, **changes)
+    def compare_files(self, written: _Files, hint: str) -> tuple[Difference | None, str]:
+        """As `compare`, for the files that another run has written."""
+        plain, shipped = self._files_in(self._plain_folder), self._files_in(self._new_folder())
+        differing = sorted(
+            name
+            for name in plain | written
+            if plain.get(name) != written.get(name, shipped.get(name))
+            and not ("__pycache__" in name.split("/") or varying.is_named(name, self._varies))
+        )
+        if not differing:
+            return None, hint
         self._repeat(self.iterations, folder := self._new_folder())
-        self._watch = usual
-        return self._written(folder)
-
-    def compare_files(self, others: _Files, hint: str) -> tuple[Difference | None, str, list[str]]:
-        """As `compare`. Also names the files that cannot be compared, such as a log with the time in it."""
-        if not (changed := self._written(self._plain_folder) - self._written(self._new_folder()) - others):
-            return None, hint, []
-        # Blocks that each write one name race for it in a plain run, and keep their own versions in a moved one.
-        versions = Counter(name for name, _ in others)
-        changed_alone = {one for one in changed if versions[one[0]] < 2}
-        # This run is slowed too, or a log of the time taken could come out as in the first.
-        slowed = self._written_again(pause_s=MOVED_S / max(self.iterations, 1), brake=str(self._shipped))
-        if not (wrong := {name for name, _ in changed_alone & slowed}):
-            # An unseeded run comes between the two, so that a coarse clock cannot pass for a generator.
-            seeded = (self._written_again(is_seeded=True) - self._written_again()) & self._written_again(is_seeded=True)
-            hint, wrong = NOT_REPEATABLE, {name for name, _ in changed_alone} & {name for name, _ in seeded}
-        difference = Difference(None, self.iterations, f"the file {min(wrong)} has other contents") if wrong else None
-        unsure = sorted({name for name, _ in changed} - wrong)
-        return difference, hint, [f"the file {name} differs from run to run, and was not compared." for name in unsure]
+        if self._files_in(folder).get(first := differing[0]) != plain.get(first):
+            hint = NOT_REPEATABLE
+        detail = f"the file {first} has other contents" if first in plain else f"the plain run leaves no file {first}"
+        return Difference(None, self.iterations, detail), f"{hint}\n{varying.advice(differing[:SHOWN])}"
 
 
 def check(
@@ -243,10 +239,11 @@ def check(
     include: Iterable[str] = (),
     iterations: int | None = None,
     progress: Callable[[int], None] | None = None,
+    varies: Iterable[str] = (),
 ) -> Report:
     """Check FILE.py:Class for at most `iterations` (0: to its end). `progress` hears how many are done.
 
-    Raises JobError if the job fails even in the plain run.
+    `varies` names the files that are not compared. Raises JobError if the job fails even in the plain run.
     """
     chosen, built = first_build.build(target, list(include), params or {})
     workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
@@ -271,14 +268,14 @@ def check(
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))
         inputs = [_outside_the_project(one, Path(scratch, f"input-{at}")) for at, one in enumerate(built.inputs)]
         watch = Watch([str(built.project.file.parent), os.getcwd()], inputs)
-        runs = Runs(spec, watch, shipped, progress or (lambda done: None))
+        runs = Runs(spec, watch, shipped, list(varies), progress or (lambda done: None))
         advice = runs.run_plainly(iterations)
         if built.state_only:
             try:
                 restarted, files = runs.restart_from_states()
                 difference, hint = runs.compare(restarted, _NOT_STATE_ONLY)
                 if not difference:
-                    difference, hint, _ = runs.compare_files(files, _NOT_STATE_ONLY)
+                    difference, hint = runs.compare_files(files, _NOT_STATE_ONLY)
             except JobError as error:
                 return _failure(runs, f"Only the run that starts again from states fails: {error}\n{_NOT_STATE_ONLY}")
             if difference:
@@ -308,8 +305,7 @@ def _check_moves(runs: Runs, advice: list[str]) -> Report:
     if not difference:
         if acts.refusals and not acts.moves:
             return _failure(runs, f"The job cannot be moved, so it would keep its first size: {acts.refusals[0]}")
-        difference, hint, warnings = runs.compare_files(files, _OUTSIDE)
-        advice += warnings
+        difference, hint = runs.compare_files(files, _OUTSIDE)
         advice += [f"a move or a checkpoint was put off: {cause}" for cause in acts.refusals]
         advice += [] if acts.moves else [TOO_SHORT]
     return report(runs.blocks, runs.iterations, runs.stopped, difference, hint, advice)

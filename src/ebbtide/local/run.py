@@ -22,6 +22,7 @@ from ebbtide.local.messages import MOST_MESSAGE_BYTES, REQUEST_FILE, STORE_FOLDE
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import Buffer, DirectorySpec
 from ebbtide.store.checkpoint_reader import CheckpointReader
+from ebbtide.store.files import ABOVE
 from ebbtide.store.manifest import Manifest
 from ebbtide.store.printed import read_printed
 from ebbtide.store.redundancy import DamagedError
@@ -60,10 +61,14 @@ class LocalRun:
         return {source: b"".join(parts[source]) for source in sorted(parts)}
 
     def files(self) -> dict[str, Iterator[Buffer]]:
-        """The contents of each file that the job has written."""
+        """The contents of each file that the job has written, by its path from the working directory."""
         chunks = self.reader.chunks
         written = files_to_fetch(chunks, self.manifest.trees)
-        return {file.name: chain.from_iterable(map(chunks.stream, file.spans)) for file in written}
+        return {_with_dots(file.name): chain.from_iterable(map(chunks.stream, file.spans)) for file in written}
+
+
+def _with_dots(name: str) -> str:
+    return "/".join(".." if part == ABOVE else part for part in name.split("/"))
 
 
 def visible_temporary() -> str:

@@ -12,7 +12,6 @@ hook            the running hook's unfinished requests and its timings
 huge_heap       gives a large heap huge pages
 inputs          reads an `ebbtide.Input` through the worker
 adopting        begins from a saved state; `variables` names what else the saved block had changed
-older_variables reads what releases 0.4.0 and 0.5.0 saved beside a state
 in_place        `ebbtide.run`
 local           its untraced ranks, which `local_parent` forks
 checked         wraps a job for `ebbtide check`

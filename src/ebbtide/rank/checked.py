@@ -1,7 +1,6 @@
 """Wraps a job for `ebbtide check`, so that each block compares its own states with those of the plain run."""
 
 import os
-import random
 import time
 from typing import Any
 
@@ -29,14 +28,6 @@ class Watch(Struct, frozen=True):
     expected: str | None = None  # a NumPy file of the plain run's checksums, by block and by iteration from -1
     pause_s: float = 0.0  # after each step, so that a quick job lasts long enough to be moved
     brake: str = ""  # the pauses end when this file is gone
-    is_seeded: bool = False
-
-
-def seed_everything(block: int) -> None:
-    """Makes unseeded generators draw alike in each run, to show whether they cause a difference."""
-    random.seed(block)
-    np.random.seed(block)
-    vars(np.random.bit_generator)["randbits"] = random.Random(block).getrandbits
 
 
 def take_watch(params: dict[str, Any]) -> Watch | None:

@@ -19,7 +19,7 @@ from ebbtide.job.api import Block, Job
 from ebbtide.job.fingerprints import fingerprint, is_own, public_globals
 from ebbtide.job.loading.user_code import is_users_file
 
-FORMAT = 4  # the first byte of a stored list of names. Up to 3, the piece held the variables themselves.
+FORMAT = 4  # the first byte of a stored list of names. Up to 3, the piece held pickles, which nothing reads.
 MOST_NAMES = 20
 
 
