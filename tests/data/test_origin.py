@@ -11,7 +11,7 @@ from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
 from ebbtide.store.manifest import Piece
-from ebbtide.store.origin import OlderFilesError, copy_states, size_of_copy
+from ebbtide.store.origin import OlderJobError, copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.trees import Entry, SavedTree, spans_of
 from tests.sim.tasks import MemoryBlobs
@@ -104,9 +104,10 @@ def test_the_files_from_before_the_result_outlast_a_sweep(blobs):
     assert store.chunks.read(*spans_of(store.chunks, trees)) == b"5"
 
 
-def test_a_job_whose_release_kept_no_record_of_files_is_not_said_to_have_any(blobs, source, monkeypatch):
-    older = structs.replace(CheckpointReader(blobs).manifest(source), format=2)
+@pytest.mark.parametrize("version", [2, 3, 4])
+def test_a_job_of_an_earlier_release_needs_new_variables(blobs, source, monkeypatch, version):
+    older = structs.replace(CheckpointReader(blobs).manifest(source), format=version)
     monkeypatch.setattr(CheckpointReader, "manifest", lambda *_: older)
-    with pytest.raises(OlderFilesError, match=r"^an earlier release saved the job, with no full record.*variables new"):
+    with pytest.raises(OlderJobError, match=r"^an earlier release saved the job.*Any files.*variables new"):
         copy_states(blobs, source, "new", "1", False)
     assert copy_states(blobs, source, "new", "1", False, "new").iteration == 7

@@ -11,8 +11,9 @@ from ebbtide import JobError
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.local.check_job import TOO_SHORT, check
 from ebbtide.local.conductor import Conductor
+from ebbtide.local.file_options import FileOptions
 from ebbtide.local.messages import Disturbance, Request
-from tests.conftest import copy_of
+from tests.conftest import copy_of, run_command
 from tests.rank import jobs
 
 TEMPLATE = """
@@ -142,13 +143,32 @@ def test_varies_excuses_only_the_files_that_it_names(checked):
     names = "'a [1].log', 'logs/deep/b', 'c.tmp', 'd.tmp.kept'"
     step = f"block.index or os.makedirs('logs/deep') or [open(name, 'w').write(str(MOVED)) for name in ({names})]"
     varies = ["./a [1].log", "logs/", "*.tmp"]
-    assert checked(step, iterations=1, varies=varies).summary.splitlines()[2].endswith("it: --varies d.tmp.kept")
-    assert checked(step, iterations=1, varies=[*varies, "d*"]).ok
+    assert (
+        checked(step, iterations=1, options=FileOptions(varies))
+        .summary.splitlines()[2]
+        .endswith("it: --varies d.tmp.kept")
+    )
+    assert checked(step, iterations=1, options=FileOptions([*varies, "d*"])).ok
+
+
+def test_check_takes_the_options_for_files_that_submit_does(tmp_path):
+    for folder in "job", "data", "logs":
+        (tmp_path / folder).mkdir()
+    lines = [
+        "pathlib.Path('scratch').write_text(str(block.index)); block.Barrier(); u += int(open('scratch').read())",
+        "block.index or pathlib.Path('../data/out').write_text(str(MOVED))",
+        f"pathlib.Path('{tmp_path}/logs/a').touch()",
+    ]
+    (tmp_path / "job/solver.py").write_text(TEMPLATE.format(step="; ".join(lines), result="None", setup="pass"))
+    options = ["--folders", "each", "--own", "../data", "--unsaved", "../logs", "--iterations", 2]
+    told = run_command("check", "solver.py:Solver", *options, cwd=tmp_path / "job", status=1).stdout
+    assert told.splitlines()[2].endswith("name it: --varies ../data/out")
+    assert not (tmp_path / "data/out").exists()
 
 
 def test_a_file_that_only_the_moved_run_writes_is_named(checked):
     report = checked("MOVED and not block.index and open('extra', 'w')", iterations=1)
-    assert not report.ok and "the plain run leaves no file extra" in report.summary
+    assert not report.ok and "the plain run leaves no extra" in report.summary
 
 
 def test_a_false_claim_that_state_is_all_is_found_in_a_file(tmp_path):

@@ -1,6 +1,5 @@
 """Jobs that 0.4.0 and 0.5.0 stopped repeat from setup, and end with the right answer and files."""
 
-import re
 import shutil
 import subprocess
 import sys
@@ -44,10 +43,9 @@ def assert_a_job_starts_from_one_only_if_states_are_enough(client, folder):
             assert "has workers" in str(refusal)
         return client.wait(job.id, 120)
 
-    for name, file in {"ReadsBack": "history.txt", "CountsInAFile": "count.txt", "FailedReader": "files"}.items():
-        with pytest.raises(RefusedError, match=f"{file}.*--variables new"):
+    for name in "ReadsBack", "CountsInAFile", "FailedReader", "LaggedMemo":
+        with pytest.raises(RefusedError, match=r"an earlier release saved the job.*--variables new"):
             run_from(name)
-    assert re.search(r"RATE.*--variables new", run_from("LaggedMemo").error)
     assert run_from("ReadsBack", variables="new").state == "completed"
 
 

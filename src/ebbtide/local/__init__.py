@@ -7,5 +7,5 @@ conductor.py   decides which tasks the job has, and when to move it or roll it b
 first_build.py builds a Python job once at submission; `confined_build.py` traces the rank that does so
 check.py       `ebbtide check` for an MPI program
 check_job.py   `ebbtide check` for a Python job
-varying.py     the files that either check may leave out
+file_options.py  what the user tells either check about files
 """

@@ -7,11 +7,14 @@ a cluster. A job that declares `state_only` is first started again from its stat
 import hashlib
 import math
 import os
+import re
 import shutil
 import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from subprocess import DEVNULL
 from typing import Any
@@ -40,8 +43,9 @@ from ebbtide.job.outcome import Outcome, decode_outcome
 from ebbtide.job.output import Emitted
 from ebbtide.job.params import pack, same
 from ebbtide.job.spec import JobSpec, Limits
-from ebbtide.local import first_build, varying
+from ebbtide.local import first_build
 from ebbtide.local.check import HOSTS, SHOWN
+from ebbtide.local.file_options import NO_OPTIONS, FileOptions, advice_on_varying
 from ebbtide.local.messages import Disturbance, Request, Summary
 from ebbtide.local.run import LocalRun, run_locally, visible_temporary
 from ebbtide.rank import checked
@@ -53,9 +57,10 @@ MOVED_S = 3.0  # the moved run's steps are slowed to take at least this long in 
 LONGEST_PAUSE_S = 0.5
 SLOWNESS = 1, 4  # factors of those two, for each try until the job has been both moved and rolled back
 FEWEST_TO_MOVE = 3  # iterations, since the first two are ordered before a move can be prepared
+_READ_BYTES = 1 << 20
 _OFTEN = Disturbance(gap_s=0.35, easing=1.5)
 _Place = tuple[int, float, str]  # iteration; block, or infinity for an array; and name, which is empty for a state
-_Files = dict[str, bytes]  # digests, by the paths from the working directory
+_Files = set[tuple[str, bytes]]  # paths from the working directory, each with the digest of a version
 _NOT_STATE_ONLY = (
     "The job declares `state_only`, but it comes out differently when new processes begin from its states. "
     "Remove the declaration, or keep in `state` all that later steps read."
@@ -104,41 +109,43 @@ def _digest(parts: Iterable[values.Buffer]) -> bytes:
     return digest.digest()
 
 
-def _files_of(ended: LocalRun) -> _Files:
-    return {name: _digest(parts) for name, parts in ended.files().items()}
-
-
 class Runs:
     """The runs of one check. `iterations` and `stopped` describe the plain run."""
 
     def __init__(
-        self, spec: JobSpec, watch: Watch, shipped: Path, varies: list[str], progress: Callable[[int], None]
+        self, spec: JobSpec, watch: Watch, shipped: Path, options: FileOptions, progress: Callable[[int], None]
     ) -> None:
         self._spec, self._watch, self._shipped, self._progress = spec, watch, shipped, progress
         self.blocks, self.iterations, self.stopped = spec.blocks, 0, False
-        self._varies, self._reported = varies, 0
+        self._options, self._reported = options, 0
 
     def _spec_with(self, watch: Watch) -> JobSpec:
         return replace(self._spec, params=self._spec.params | {checked.PARAMETER: msgspec.to_builtins(watch)})
 
-    def _new_folder(self) -> str:
+    def _new_copy(self) -> Path:
         first_build.copy_for_untraced(self._shipped, tree := Path(tempfile.mkdtemp(dir=self._shipped.parent), "job"))
-        return f"{tree / MIRRORED_AT}{self._spec.directory[0]}"
+        return tree / MIRRORED_AT
+
+    def _new_copies(self) -> list[Path]:
+        """The top of the shipped files, for each block."""
+        if self._spec.folders == "each":
+            return [self._new_copy() for _ in range(self.blocks)]
+        return [self._new_copy()] * self.blocks
 
     @contextmanager
-    def _ranks(self, folder: str, output: int = DEVNULL) -> Iterator[LocalRanks]:
+    def _ranks(self, copies: list[Path], output: int = DEVNULL) -> Iterator[LocalRanks]:
         spec = self._spec_with(self._watch)
         with LocalRanks(spec.blocks, output) as ranks:
-            for end in ranks.ends:
-                end.start(spec, folder, ranks.shared_folder)
+            for end, copy in zip(ranks.ends, copies, strict=True):
+                end.start(spec, f"{copy}{spec.directory[0]}", ranks.shared_folder)
             ranks.wait()
             yield ranks
 
     def run_plainly(self, limit: int | None) -> list[str]:
         """Returns the advice about the job's source."""
         most, for_s = (DEFAULT_ITERATIONS, DEFAULT_S) if limit is None else (limit or np.inf, np.inf)
-        self._plain_folder = self._new_folder()
-        with self._ranks(self._plain_folder, output=2) as ranks:
+        self._plain_copies = self._new_copies()
+        with self._ranks(self._plain_copies, output=2) as ranks:
             deadline = time.monotonic() + for_s
             ranks.setup()
             while not self.stopped and self.iterations < most:
@@ -151,17 +158,17 @@ class Runs:
         self._watch = replace(self._watch, iterations=self.iterations, expected=str(expected))
         return [line for *_, advice in self._plain.notes[checked.ADVICE] for line in advice]
 
-    def _repeat(self, iterations: int, folder: str) -> _Run:
-        with self._ranks(folder) as ranks:
+    def _repeat(self, iterations: int, copies: list[Path]) -> _Run:
+        with self._ranks(copies) as ranks:
             ranks.setup()
             for iteration in range(iterations):
                 ranks.step(iteration)
             return _Run(ranks.finish(iterations))
 
     def restart_from_states(self) -> tuple[_Run, _Files]:
-        folder, emitted, states, first = self._new_folder(), list[Emitted](), list[bytes](), -1
+        copies, emitted, states, first = self._new_copies(), list[Emitted](), list[bytes](), -1
         while True:
-            with self._ranks(folder) as ranks:
+            with self._ranks(copies) as ranks:
                 ranks.emitted = emitted
                 for end, state in zip(ranks.ends, states, strict=False):
                     end.adopt(state, None, "new")
@@ -173,7 +180,7 @@ class Runs:
                 for iteration in range(first, following):
                     ranks.setup() if iteration < 0 else ranks.step(iteration)
                 states, first = ranks.states(), following
-        return run, self._files_in(folder)
+        return run, self._files_in(copies)
 
     def move(self, slowness: float) -> tuple[_Run, _Files, Summary]:
         def on_progress(summary: Summary) -> None:
@@ -188,7 +195,7 @@ class Runs:
         watch = replace(self._watch, pause_s=pause_s, brake=str(brake))
         request = Request(self._spec_with(watch), str(self._shipped), HOSTS, _OFTEN)
         with run_locally(request, on_progress, DEVNULL) as ended:
-            return _Run(outcome_of(ended)), _files_of(ended), ended.summary
+            return _Run(outcome_of(ended)), self._files_of(ended), ended.summary
 
     def compare(self, other: _Run, hint: str) -> tuple[Difference | None, str]:
         """The first difference from the plain run. `hint` is returned with it, unless a plain run differs too."""
@@ -198,7 +205,7 @@ class Runs:
         if not wrong:
             return None, hint
         iteration, block, name = first = min(wrong)
-        again = self._repeat(min(iteration + 1, self.iterations), self._new_folder())
+        again = self._repeat(min(iteration + 1, self.iterations), self._new_copies())
         if again.notes[checked.OTHER_STATE] or not same(again.given.get(first), plain.get(first)):
             hint = NOT_REPEATABLE
         right = plain.get(first) if name else again.states[int(block)]
@@ -207,30 +214,34 @@ class Runs:
         )
         return Difference(None if block == math.inf else int(block), iteration, detail), hint
 
-    def _files_in(self, folder: str) -> _Files:
-        home, found = Path(folder, split_target(self._spec.entry)[0]).parent, _Files()
-        for path in Path(folder).rglob("*"):
-            if path.is_file() and not path.is_symlink():
+    def _compared_name(self, name: str) -> str:
+        """Where each block has a folder, only the versions of a name count, and not which block has which."""
+        return re.sub(r"\.rank-\d+", "", name) if self._spec.folders == "each" else name
+
+    def _files_of(self, ended: LocalRun) -> _Files:
+        return {(self._compared_name(name), _digest(parts)) for name, parts in ended.files().items()}
+
+    def _files_in(self, copies: list[Path]) -> _Files:
+        found = _Files()
+        for copy in set(copies):
+            home = Path(f"{copy}{self._spec.directory[0]}", split_target(self._spec.entry)[0]).parent
+            for path in (path for path in copy.rglob("*") if path.is_file() and not path.is_symlink()):
                 with open(path, "rb") as file:
-                    found[os.path.relpath(path, home)] = hashlib.file_digest(file, "sha256").digest()
+                    parts = iter(partial(file.read, _READ_BYTES), b"")
+                    found.add((self._compared_name(os.path.relpath(path, home)), _digest(parts)))
         return found
 
     def compare_files(self, written: _Files, hint: str) -> tuple[Difference | None, str]:
         """As `compare`, for the files that another run has written."""
-        plain, shipped = self._files_in(self._plain_folder), self._files_in(self._new_folder())
-        differing = sorted(
-            name
-            for name in plain | written
-            if plain.get(name) != written.get(name, shipped.get(name))
-            and not ("__pycache__" in name.split("/") or varying.is_named(name, self._varies))
-        )
-        if not differing:
+        plain, shipped = self._files_in(self._plain_copies), self._files_in([self._new_copy()])
+        names = {name for name, _ in (plain ^ written) - shipped if "__pycache__" not in name.split("/")}
+        if not (differing := sorted(filterfalse(self._options.may_vary, names))):
             return None, hint
-        self._repeat(self.iterations, folder := self._new_folder())
-        if self._files_in(folder).get(first := differing[0]) != plain.get(first):
+        self._repeat(self.iterations, copies := self._new_copies())
+        if (first := differing[0]) in dict(plain ^ self._files_in(copies)):
             hint = NOT_REPEATABLE
-        detail = f"the file {first} has other contents" if first in plain else f"the plain run leaves no file {first}"
-        return Difference(None, self.iterations, detail), f"{hint}\n{varying.advice(differing[:SHOWN])}"
+        detail = f"the file {first} has other contents" if first in dict(plain) else f"the plain run leaves no {first}"
+        return Difference(None, self.iterations, detail), f"{hint}\n{advice_on_varying(differing[:SHOWN])}"
 
 
 def check(
@@ -239,13 +250,13 @@ def check(
     include: Iterable[str] = (),
     iterations: int | None = None,
     progress: Callable[[int], None] | None = None,
-    varies: Iterable[str] = (),
+    options: FileOptions = NO_OPTIONS,
 ) -> Report:
     """Check FILE.py:Class for at most `iterations` (0: to its end). `progress` hears how many are done.
 
-    `varies` names the files that are not compared. Raises JobError if the job fails even in the plain run.
+    Raises JobError if the job fails even in the plain run.
     """
-    chosen, built = first_build.build(target, list(include), params or {})
+    chosen, built = first_build.build(target, list(include), params or {}, unsaved=options.unsaved, own=options.own)
     workers = min(built.blocks, max(len(os.sched_getaffinity(0)), HOSTS))
     shown, exact = pack(params or {})
     limits = Limits(workers, 1, workers)
@@ -268,7 +279,7 @@ def check(
         shipping.unpack(archive, shipped := Path(scratch, "shipped"))
         inputs = [_outside_the_project(one, Path(scratch, f"input-{at}")) for at, one in enumerate(built.inputs)]
         watch = Watch([str(built.project.file.parent), os.getcwd()], inputs)
-        runs = Runs(spec, watch, shipped, list(varies), progress or (lambda done: None))
+        runs = Runs(options.added_to(spec), watch, shipped, options, progress or (lambda done: None))
         advice = runs.run_plainly(iterations)
         if built.state_only:
             try:

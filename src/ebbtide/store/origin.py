@@ -17,15 +17,14 @@ from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, with_parity
-from ebbtide.store.legacy.manifests import with_older_files
 from ebbtide.store.legacy.outside_files import STALE, unsettled
-from ebbtide.store.manifest import Extent, Manifest
+from ebbtide.store.manifest import FIRST_WITH_IMAGES, Extent, Manifest
 from ebbtide.store.redundancy import undoing_writes
 from ebbtide.store.trees import ELSEWHERE, Entry, SavedTree, copy_tree
 
 
-class OlderFilesError(Exception):
-    """An earlier release has saved the other job, with files that can only be fetched."""
+class OlderJobError(Exception):
+    """Release 0.5.0 or an earlier one has saved the other job, so only the user can say that its states suffice."""
 
 
 def origin_folder(upload: str) -> str:
@@ -58,12 +57,13 @@ def copy_states(
     """
     reader, folder = CheckpointReader(blobs), f"{origin_folder(upload)}{secrets.token_hex(8)}/"
     manifest = reader.manifest(ref)
-    written = [file for file in with_older_files(blobs, ref, manifest).files_of_states if not file.is_as_built]
-    if written and variables != "new":
-        why = f"the saved job has files that cannot be given to processes, such as {written[0].name}"
-        if written[0].name == ".":
-            why = "an earlier release saved the job, with no full record of whether it wrote files"
-        raise OlderFilesError(f"{why}. If its states are enough, submit this job with --variables new")
+    if manifest.format < FIRST_WITH_IMAGES and variables != "new":
+        written = [file.name for file in manifest.files_of_states if not file.is_as_built]
+        lack = f"Its files, such as {written[0]}," if written else "Any files that it has written"
+        raise OlderJobError(
+            "an earlier release saved the job, and its checkpoint does not show whether the states are all that it "
+            f"has. {lack} can only be fetched. If its states are enough, submit this job with --variables new"
+        )
     states = _copied(manifest)
     small = {(extent.kind, extent.block): extent for extent in states if extent.length <= CHUNK_BYTES}
     in_order: list[Extent] = []

@@ -29,7 +29,7 @@ from ebbtide.protocol.api import job_id
 from ebbtide.protocol.data import RENEW_HOLD_S, Upload, UploadRequest
 from ebbtide.store.bundle import FILES_SUFFIX
 from ebbtide.store.chunks import CHUNK_BYTES
-from ebbtide.store.origin import OlderFilesError, copy_states, size_of_copy
+from ebbtide.store.origin import OlderJobError, copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError, put_twice
 
 _SUBMISSION_BYTES = api.MAX_CODE_BYTES * 4 // 3 + 16 * api.MAX_SPEC_BYTES
@@ -231,7 +231,7 @@ async def _copy_origin(
             try:
                 blobs, variables = call.leader.resources.blobs, submission.spec.variables
                 return copy_states(blobs, ref, job, upload, stopped, variables), damage
-            except OlderFilesError as error:
+            except OlderJobError as error:
                 raise ConflictError(str(error)) from None
             except DamagedError as error:
                 if ref not in source.work.restorable:
