@@ -1,6 +1,6 @@
 # A job's code can read other jobs' data, and the operator's token
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/people.md#what-is-not-isolated) admits.
 

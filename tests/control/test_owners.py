@@ -115,3 +115,14 @@ def test_a_viewer_is_not_shown_why_a_job_failed(world: World) -> None:
     world.core.jobs[job].record.last_failure, world.core.jobs[job].record.failed_starts = "top-secret", 2
     assert "top-secret" in world.status(job).reason
     assert "top-secret" not in repr(views.shown_to(world.core, Caller("wall", "viewer"), world.status(job)))
+
+
+def test_a_job_is_isolated_by_its_owners_role_at_submission_or_else_by_todays(world: World) -> None:
+    add(world, "alice")
+    job = world.core.jobs[submit(world, "alice")]
+    world.commands.users.change_user(world.now, world.key(), "alice", api.UserChange(role="operator"))
+    assert job.is_isolated
+    job.submitted.by_operator = None  # as an earlier release has stored it
+    for owner, is_isolated in ("alice", False), ("operator", False), ("bob", True):
+        job.submitted.owner = owner
+        assert job.is_isolated == is_isolated

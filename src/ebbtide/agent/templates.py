@@ -50,7 +50,7 @@ from ebbtide.runtime import store_settings
 from ebbtide.runtime.context import TaskContext
 from ebbtide.runtime.store_calls import report_calls_to
 from ebbtide.runtime.store_io import store_probe
-from ebbtide.snapshot import wall
+from ebbtide.snapshot import fence
 from ebbtide.snapshot.host import this_host
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.redundancy import DamagedError
@@ -178,7 +178,7 @@ def _why_no_wall() -> str:
     mode = this_host().mode
     for tracer in set(threading.enumerate()) - {threading.current_thread()}:  # this process is yet to fork
         tracer.join()
-    return wall.obstacle(mode)
+    return fence.why_no_wall(mode)
 
 
 def _preload(settings: JobSettings) -> None:

@@ -11,9 +11,15 @@ from contextlib import AbstractContextManager, contextmanager
 from ebbtide.base import linux
 
 
-def pinned(path: str) -> AbstractContextManager[str]:
-    """A name that leads to this very file, folder or link, and no further. Raises `OSError` for a link on the way."""
-    return _named(linux.open_without_links(path))
+def pinned(path: str, root: str = "") -> AbstractContextManager[str]:
+    """A name that leads to this very file, folder or link, and no further. Raises `OSError` for a link on the way.
+
+    `root` is the folder at which the path begins, if that is not this process's own root.
+    """
+    if not root:
+        return _named(linux.open_without_links(path))
+    with held(root) as folder:
+        return _named(linux.open_without_links(f".{path}", int(os.path.basename(folder))))
 
 
 def held(link: str) -> AbstractContextManager[str]:

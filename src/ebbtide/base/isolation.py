@@ -26,3 +26,9 @@ def give_to_account(top: str | os.PathLike[str]) -> None:
         for parent, folders, files in os.walk(top):
             for name in folders + files:
                 os.lchown(os.path.join(parent, name), ACCOUNT, ACCOUNT)
+
+
+def give_as_tree(path: str, tree: str) -> None:
+    """For a name that a worker has made in a tree, which may be the account's."""
+    if os.geteuid() == 0 and os.stat(tree).st_uid == ACCOUNT:
+        os.lchown(path, ACCOUNT, ACCOUNT)

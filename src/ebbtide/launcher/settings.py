@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Protocol, TypeVar
 
 from ebbtide.base.history import History
+from ebbtide.base.isolation import Isolation
 from ebbtide.directory.job_directory import JobDirectory
 from ebbtide.job.inputs import Opened
 from ebbtide.job.spec import JobSpec
@@ -43,5 +44,6 @@ class Settings:
     retry: Retry
     read_streamed_input: Callable[[int], bytes | None]  # see `store/streamed_input.py`; called on a thread
     open_input: Callable[[ReadInput], Opened]  # called on a thread
+    isolation: Isolation | None = None  # unless the job is an operator's
     has_inputs: bool = False
     is_confined: bool = False  # the job's directory is on this machine's disk, and no other machine's ranks can use it

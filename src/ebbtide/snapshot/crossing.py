@@ -30,6 +30,7 @@ def rename(tree: Tree, old: str, new: str) -> int:
         if not _can_be_copied(tree, old):
             return -errno.EXDEV
         tree.confine(Rename(old, new))
+        tree.check_own(old, new)
         try:
             for path in _walk(old):
                 _copy(tree, path, draft + path[len(old) :])

@@ -50,7 +50,7 @@ def launch(tree: Tree, command: Command, template: Template | None) -> None:
     calls: list[Call] = [
         call for number in given for call in (("dup2", spare[number], number), ("close", spare[number]))
     ]
-    stub.run(task, [*calls, ("chdir", tree.path_for_stub(command.cwd)), *enclosure.drop_capabilities()])
+    stub.run(task, [*calls, ("chdir", tree.path_for_stub(command.cwd)), *enclosure.drop_rights(tree)])
     if not template:
         _execute(tree, task, command)
         registers = task.registers()

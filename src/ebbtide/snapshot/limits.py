@@ -4,9 +4,12 @@ import os
 import re
 import resource
 from collections.abc import Sequence
+from contextlib import ExitStack
 from pathlib import Path
 
+from ebbtide.base.isolation import ACCOUNT
 from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.ptrace import syscall
 
 _NAMES = "CPU FSIZE DATA STACK CORE RSS NPROC NOFILE MEMLOCK AS LOCKS SIGPENDING MSGQUEUE NICE RTPRIO RTTIME"
 _KINDS = range(len(_NAMES.split()))
@@ -16,8 +19,22 @@ LARGEST_PID_MAX = 1 << 22
 Limits = list[tuple[int, int]]  # soft and hard
 
 
+def prlimit(pid: int, kind: int, *new: tuple[int, int]) -> tuple[int, int]:
+    """In many containers root lacks the right to the account's limits. This thread then takes that account's id."""
+    try:
+        return resource.prlimit(pid, kind, *new)
+    except PermissionError:
+        if os.geteuid():
+            raise
+    with ExitStack() as stack:
+        for call, own in ("setresgid", os.getgid()), ("setresuid", os.getuid()):
+            syscall(call, ACCOUNT, -1, -1)  # only the real id, and unlike `os.setresuid` only this thread's
+            stack.callback(syscall, call, own, -1, -1)
+        return resource.prlimit(pid, kind, *new)
+
+
 def of(pid: int) -> Limits:
-    return [(soft & _UNLIMITED, hard & _UNLIMITED) for soft, hard in (resource.prlimit(pid, kind) for kind in _KINDS)]
+    return [(soft & _UNLIMITED, hard & _UNLIMITED) for soft, hard in (prlimit(pid, kind) for kind in _KINDS)]
 
 
 def allowed(limits: Limits) -> Limits:
@@ -46,7 +63,7 @@ def pid_max() -> int:
 def apply(pid: int, limits: Limits) -> None:
     for kind, pair in enumerate(allowed(limits)):
         soft, hard = (resource.RLIM_INFINITY if value == _UNLIMITED else value for value in pair)
-        resource.prlimit(pid, kind, (soft, hard))
+        prlimit(pid, kind, (soft, hard))
 
 
 def set_stack(pid: int, stack_bytes: int) -> None:

@@ -16,7 +16,8 @@ import zlib
 from array import array
 from contextlib import suppress
 
-from ebbtide.snapshot import file_systems, missed_files, procfs, restorable, withheld
+from ebbtide.base.beneath import pinned
+from ebbtide.snapshot import file_systems, missed_files, procfs, restorable, wall_calls, withheld
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -33,7 +34,8 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     descriptor, address, room = as_int(registers.arguments[0]), registers.arguments[1], as_int(registers.arguments[2])
     link = f"/proc/{task.tid}/fd/{descriptor}"
     path, stand_in = tree.view.from_kernel(os.readlink(link)), tree.setup.stand_in
-    is_own = (other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path)
+    is_passage = wall_calls.to_list(tree, path)
+    is_own = (other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path) or is_passage
     if not (is_own or tree.view.is_watched(path)):
         return False
     (position, flags), inode = procfs.position_and_flags(task.tid, descriptor), procfs.inode(os.stat(link))
@@ -44,11 +46,12 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
             tree.identities.note_order(path, link)
         return False
     if not (listing := tree.listings.pop(inode, None)) or not position:
-        named, found = _read(tree, link, path, order), dict[int, bytes]()
+        named, found = _read(tree, path if is_passage else link, path, order), dict[int, bytes]()
         is_an_import = stand_in and missed_files.is_an_import(tree, stand_in, task.pid, path, flags)
         if stand_in and other:
-            with suppress(OSError):  # the machine lacks it
-                named = _read(tree, other, other) | named
+            wall_calls.to_list(tree, real := os.path.realpath(other))
+            with suppress(OSError), pinned(real) as folder:  # the machine lacks it
+                named = _read(tree, folder, other) | named
             if not is_an_import:
                 missed_files.note_listing(tree, stand_in, path, list(map(os.fsdecode, named)))
             named = {name: one for name, one in named.items() if not stand_in.is_removed(f"{path}/{os.fsdecode(name)}")}

@@ -8,7 +8,7 @@ import time
 from contextlib import suppress
 from functools import partial
 
-from ebbtide.snapshot import cpu_time
+from ebbtide.snapshot import cpu_time, limits
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import Test, When, has_any
 from ebbtide.snapshot.tree import Tree
@@ -46,7 +46,7 @@ def on_new_limit(tree: Tree) -> None:
 def _blame_the_limit(tree: Tree, pid: int) -> None:
     """Only the time that a process has used tells the kernel's SIGKILL at a hard limit from a stranger's."""
     with suppress(OSError):  # a thread has no such clock
-        hard = resource.prlimit(pid, resource.RLIMIT_CPU)[1]
+        hard = limits.prlimit(pid, resource.RLIMIT_CPU)[1]
         if 0 <= hard <= time.clock_gettime(~pid << 3):  # user and system time, as the limit counts them
             tree.own_kills.expect(pid)
 
@@ -56,7 +56,7 @@ def enforce_limits(tree: Tree) -> None:
     is_needed = False
     for pid in tree.pids() if tree.restored else ():
         with suppress(OSError):  # it has just ended
-            soft, hard = resource.prlimit(pid, resource.RLIMIT_CPU)
+            soft, hard = limits.prlimit(pid, resource.RLIMIT_CPU)
             if hard >= 0:
                 tree.stops.before_reaping_killed = partial(_blame_the_limit, tree)
             if soft < 0 or not (earlier_ns := tree.tasks[pid].process.earlier_cpu_ns):
@@ -66,7 +66,7 @@ def enforce_limits(tree: Tree) -> None:
                 tree.own_kills.expect(pid)
                 os.kill(pid, signal.SIGKILL)
             elif soft < used_s:
-                resource.prlimit(pid, resource.RLIMIT_CPU, (soft + 1, hard))
+                limits.prlimit(pid, resource.RLIMIT_CPU, (soft + 1, hard))
                 tree.own_kills.expect_from_worker(signal.SIGXCPU)
                 os.kill(pid, signal.SIGXCPU)
     if tree.limit_watch:

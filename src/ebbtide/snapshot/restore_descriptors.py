@@ -17,7 +17,8 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from ebbtide.snapshot import lost_programs, pages, plain, procfs, restorable, sockets, stub, x86_64
+from ebbtide.base.beneath import pinned
+from ebbtide.snapshot import lost_programs, pages, plain, procfs, restorable, sockets, stub, wall_calls, x86_64
 from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import (
@@ -206,6 +207,7 @@ class OpenFiles:
             with tempfile.TemporaryDirectory(dir=self._tree.view.home) as folder:
                 return self._keep(os.open(folder, os.O_PATH))
         file = self._stack.enter_context(os.fdopen(self._open_nameless(nameless), "r+b"))
+        self._tree.give(file.fileno())
         pages.write_file(file, nameless.parts, nameless.size, contents)
         if nameless.inode:
             self._tree.identities.keep(procfs.inode(os.fstat(file.fileno())), nameless.inode)
@@ -222,6 +224,7 @@ class OpenFiles:
                 os.read(out, 1 << 20)
         else:
             out, into = map(self._keep, os.pipe2(os.O_NONBLOCK | os.O_CLOEXEC))
+            self._tree.give(out)
         with suppress(PermissionError):  # a user who has very many pipes gets only small ones, as any new process would
             fcntl.fcntl(into, F_SETPIPE_SZ, pipe.capacity)
         if os.write(into, pipe.unread) < len(pipe.unread):
@@ -232,8 +235,13 @@ class OpenFiles:
         """Within the rank's own mounts, so that /proc shows the rank's name for it."""
         if flags & os.O_TMPFILE == os.O_TMPFILE:  # it has been given a name since
             flags &= ~os.O_TMPFILE
-        root = "" if self._tree.plain else f"/proc/{self._tree.init.tid}/root"
-        return restorable.open_as_before(root + os.fsdecode(self._tree.path_for_stub(path)), flags & ~_CREATING)
+        tree, name = self._tree, os.fsdecode(self._tree.path_for_stub(path))
+        root = "" if tree.plain else f"/proc/{tree.init.tid}/root"
+        if not tree.setup.wall:
+            return restorable.open_as_before(root + name, flags & ~_CREATING)
+        wall_calls.check_held(tree, tree.view.outside(os.fsdecode(path)))
+        with pinned(name, root) as file:
+            return restorable.open_as_before(file, flags & ~(_CREATING | os.O_NOFOLLOW))
 
     def _make_whole(self, whole: Hashable, files: Iterable[OpenFile], contents: memoryview) -> dict[Hashable, int]:
         """Returns the tracer's descriptor for it, or one for each socket of a pair, by its id."""
@@ -241,9 +249,10 @@ class OpenFiles:
             case Nameless(index):
                 return {whole: self._make_nameless(self._head.nameless[index], contents)}
             case Stored(index):
-                return {
-                    whole: self._keep(os.open(self._stand_ins.get(whole) or self._head.stored[index].path, os.O_RDONLY))
-                }
+                path = self._stand_ins.get(whole) or os.fsdecode(self._head.stored[index].path)
+                may_be_swapped = self._tree.setup.wall and whole not in self._stand_ins
+                with pinned(path if may_be_swapped else os.path.realpath(path)) as file:
+                    return {whole: self._keep(os.open(file, os.O_RDONLY))}
             case int() | Named():
                 return {}
             case "pipe", int(key):

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
+from ebbtide.base import linux
 from ebbtide.snapshot import vdso, x86_64
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.ptrace import Task, call_error
@@ -27,6 +28,7 @@ ANSWER = DATA_AT  # as an argument in `ask_all`, it stands for the address of th
 _ALWAYS_STOPPED = "flock"  # by every rank's filter
 _CALL_BYTES, _ANSWER_BYTES = 64, 144
 _MOST_CALLS = 2000
+_AT_CWD = -100
 
 
 def plant(task: Task) -> None:
@@ -39,6 +41,11 @@ def plant(task: Task) -> None:
     task.write(x86_64.STUB_AT, x86_64.STUB)
     task.call("mprotect", x86_64.STUB_AT, PAGE_BYTES, READ_EXECUTE)
     task.call_at = x86_64.STUB_CALL_AT
+
+
+def opening_without_links(path: bytes) -> Call:
+    """As `linux.open_without_links`."""
+    return "openat2", _AT_CWD, path, linux.WITHOUT_LINKS, len(linux.WITHOUT_LINKS)
 
 
 def overlaps(start: int, end: int) -> bool:

@@ -10,13 +10,11 @@ import os
 import site
 import stat
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
 
-from ebbtide.base.isolation import ACCOUNT, Isolation
-from ebbtide.snapshot.ptrace import syscall
-from ebbtide.snapshot.setup import Mode, is_within
+from ebbtide.base.isolation import Isolation
 
 # Through these a job could act as the cluster's user, by its keys, its terminals or the sockets of its services.
 _CLOSED = "~", "/run", "/dev/shm", "/dev/pts", "/dev/mqueue"
@@ -26,36 +24,15 @@ _PACKAGE = str(Path(__file__).parents[1])
 _ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py"
 
 
-def landlock_version() -> int:
-    with suppress(OSError):
-        return syscall("landlock_create_ruleset", 0, 0, 1)
-    return 0
-
-
-def obstacle(mode: Mode) -> str:
-    """Why this host cannot build the wall round a rank of this mode. Empty if it can."""
-    if mode is Mode.UNTRACED:
-        return "it allows no tracing"
-    if landlock_version() < 2:  # the first version refuses every rename between folders
-        return "it lacks Landlock 2, which came with Linux 5.19"
-    if mode is Mode.PLAIN and os.geteuid() == 0:  # the account could not pass through root's folders to its own
-        return "Ebbtide runs as root there, and the ranks have no namespaces"
-    if mode is Mode.PLAIN and landlock_version() < 9:  # earlier versions leave the sockets of closed folders open
-        return "the ranks have no namespaces there, and it lacks Landlock 9"
-    ranges = [line.split() for line in Path("/proc/self/uid_map").read_text().splitlines()]
-    if os.geteuid() == 0 and not any(0 <= ACCOUNT - int(first) < int(count) for first, _, count in ranges):
-        return f"Ebbtide runs as root there, in a container that lacks the user {ACCOUNT}"
-    return ""
-
-
 class Wall:
     """One rank's, as the host is when the rank starts or is restored there. All paths are real ones."""
 
-    def __init__(self, isolation: Isolation, programs: Iterable[str] = (), unsaved: Iterable[str] = ()) -> None:
+    def __init__(self, isolation: Isolation, programs: Iterable[str] = (), unsaved: Sequence[str] = ()) -> None:
         """The job chooses the `programs`, so they open only the Python or conda environments that they lie in."""
         self.places: dict[str, bool] = {}  # the rank may read each, and all below it. True for a folder
-        self.passages: dict[str, bool] = {}  # the folders above those, parents first. True if the rank may list it
+        self.passages: dict[str, bool] = {}  # the folders above those. True if the rank may list it
         self.links: dict[str, str] = {}  # the text of each symbolic link in a passage that the rank may follow
+        self.cache = os.path.realpath(os.path.expanduser("~/.cache"))
         self._hidden = _real(isolation.hidden)
         self._closed = self._hidden | _real(_CLOSED) - {"/"}
         programs = list(filter(os.path.isabs, programs))
@@ -65,12 +42,12 @@ class Wall:
         self._closed |= {str(up) for path in self._opened for up in Path(path).parents if _is_private(str(up))}
         self._closed -= self._opened
         self._walk("/", is_open=True)
-        for name in (str(step) for path in (*named, *programs) for step in (Path(path), *Path(path).parents)):
-            if os.path.islink(name):
-                self._add_link(os.path.join(os.path.realpath(os.path.dirname(name)), os.path.basename(name)))
+        for path in *named, *programs:
+            self._add_links(path)
         offered = _real(isolation.writable)
         offered = {*filter(self.place_of, offered), *(one for one in self.places if _is_in_any(one, offered))}
-        self.writable = sorted(one for one in offered if any(is_within(path, one) for path in unsaved))
+        self.writable = sorted(one for one in offered if any(_is_in_any(path, [one]) for path in unsaved))
+        self.unsaved = [path for path in unsaved if _is_in_any(path, self.writable)]
 
     def hides(self, path: str) -> bool:
         """Whether the path is the cluster's own, or another job's."""
@@ -99,12 +76,14 @@ class Wall:
         elif is_open and kind not in (stat.S_IFSOCK, stat.S_IFIFO) and path != "/proc":
             self.places[path] = kind == stat.S_IFDIR
 
-    def _add_link(self, path: str) -> None:
+    def _add_links(self, path: str, most: int = 8) -> None:
         """A link on the way to something that is opened may itself lie in a closed folder."""
-        if not (self.place_of(path) or self.hides(path)):
-            self.links[path] = os.readlink(path)
-            for folder in reversed(Path(path).parents):
-                self.passages.setdefault(str(folder), False)
+        for step in filter(os.path.islink, (Path(path), *Path(path).parents) if most else ()):
+            link, text = step.parent.resolve() / step.name, os.readlink(step)
+            if not (self.place_of(str(link)) or self.hides(str(link))):
+                self.links[str(link)] = text
+                self.passages = dict.fromkeys(map(str, link.parents), False) | self.passages
+            self._add_links(str(link.parent / text), most - 1)
 
 
 def _own_install() -> list[str]:
@@ -129,7 +108,7 @@ def _is_private(path: str) -> bool:
 
 
 def _is_in_any(path: str, folders: Iterable[str]) -> bool:
-    return any(is_within(path, folder) for folder in folders)
+    return any(f"{path}/".startswith(f"{folder}/") for folder in folders)
 
 
 def _real(paths: Iterable[str]) -> set[str]:

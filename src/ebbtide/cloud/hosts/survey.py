@@ -11,7 +11,7 @@ from pathlib import Path
 from ebbtide.base import niceness
 from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
-from ebbtide.snapshot import wall
+from ebbtide.snapshot import fence
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from ebbtide.store.blobs import MARKS
@@ -74,7 +74,7 @@ def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> It
         yield f"Ranks run in plain mode, and none that began with namespaces can move here, since {this_host().why}."
     elif cluster and cluster.mode not in ("", traits.mode):
         yield f"Ranks that begin here have namespaces, and cannot move to most other hosts, which are {cluster.mode}."
-    if why := wall.obstacle(Mode(traits.mode)):
+    if why := fence.why_no_wall(Mode(traits.mode)):
         yield f"It takes only operators' jobs, since it cannot isolate a job: {why}."
     if cluster and cluster.processor not in ("", traits.processor):
         yield f"No rank can move between this host and most others, whose processor is {cluster.processor}."
