@@ -25,6 +25,8 @@ COMMANDS = {
     "Run jobs": {
         "run": "run:run",
         "attach": "attach:attach",
+        "batch": "batch.command:batch",
+        "launchers": "batch.command:launchers",
         "check": "check:check",
         "submit": "submit:submit",
         "wait": "submit:wait",
@@ -80,6 +82,7 @@ COMMANDS = {
 }
 # The names that Ray, Slurm and Docker use, for "Did you mean ...?".
 _ALIASES = {
+    "sbatch": "batch",
     "start": "up",
     "stop": "cancel",
     "kill": "cancel",
