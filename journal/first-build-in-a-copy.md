@@ -1,5 +1,7 @@
 # The first build runs in a copy
 
+Superseded by [the whole folder and a confined build](whole-folder-and-confined-build.md).
+
 `submit` builds a Python job once, to find its mistakes, modules and inputs. It did so in the user's folder, and
 [destroyed files there](bugs/submit-runs-the-constructor-on-the-users-files.md).
 

@@ -1,5 +1,7 @@
 # `submit` only warned of a data file that the job reads and nobody names
 
+The fix below was replaced by [shipping the whole folder](../whole-folder-and-confined-build.md).
+
 Status: fixed
 
 **Found by** the author of [the first build's copy](../first-build-in-a-copy.md) (a model). A constructor that reads `table.txt` if it exists did so at `submit`, and took its default in every block. The job completed.

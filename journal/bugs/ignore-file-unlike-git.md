@@ -1,5 +1,7 @@
 # `.ebbtideignore` dropped inputs that git keeps
 
+The matching is [now that of `pathspec`](../whole-folder-and-confined-build.md#the-ignore-file).
+
 Status: fixed
 
 **Found by** an independent tester (a model). With `data/**` and `!data/deck.in`, the deck was not shipped, and the program took

@@ -1,6 +1,7 @@
 """Ranks' images come back bit for bit, and the store holds little that it need not."""
 
 import hashlib
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
 from types import SimpleNamespace
@@ -181,3 +182,23 @@ def test_one_lost_object_is_rebuilt_and_two_are_named(saves):
     assert not is_all_there(saves.blobs, saves.ref)
     with pytest.raises(DamagedError, match="written"):
         saves.image(0).read()
+
+
+def test_one_lost_object_spoils_no_kept_checkpoint_and_two_never_give_wrong_bytes(saves):
+    pages, right = noise(1, 20), []
+    for number in range(2):
+        pages[0] = number
+        saves.save({0: rank_of(pages)})
+        right.append(pages.tobytes())
+    objects = {key: bytes(saves.blobs.get(key)) for key in saves.blobs.keys("jobs/job/")}
+    spoilt = []
+    for lost in [*itertools.combinations(objects, 1), *itertools.combinations(objects, 2)]:
+        saves.blobs.delete(lost)
+        for checkpoint in 0, 1:
+            try:
+                assert bytes(saves.image(0, checkpoint).read().pages) == right[checkpoint]
+            except DamagedError:
+                spoilt.append(lost)
+        for key in lost:
+            saves.blobs.put(key, [objects[key]])
+    assert {len(lost) for lost in spoilt} == {2}
