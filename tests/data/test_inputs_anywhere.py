@@ -52,7 +52,7 @@ def target(tmp_path):
 
 
 def test_on_a_cluster(target, client, tmp_path):
-    job = client.submit(target, stall_s=60)
+    job = client.submit(target, stall_s=60, include=["../lib"])
     for file in ("src/field.npy", "field.npy"):
         (tmp_path / file).unlink()
     assert client.wait(job.id, 100).state == "completed", client.job(job.id).error
@@ -60,13 +60,12 @@ def test_on_a_cluster(target, client, tmp_path):
 
 
 def test_in_check(target):
-    assert check(target).ok
+    assert check(target, include=["../lib"]).ok
 
 
 NAMED = """
 import os
 import ebbtide
-BUNDLE = ["fine/notes.txt"]
 
 class Named(ebbtide.Job):
     blocks = 1
