@@ -18,7 +18,6 @@ import numpy as np
 
 import ebbtide
 
-BUNDLE = ["libcells.so"]
 library = ctypes.CDLL(str(Path(__file__).with_name("libcells.so")))
 Use = ctypes.CFUNCTYPE(None, ctypes.POINTER(ctypes.c_double))
 

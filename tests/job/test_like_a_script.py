@@ -211,7 +211,9 @@ def daemons(notes):
 
 def test_the_build_at_submission_leaves_no_daemon_behind(run_job, tmp_path):
     notes = tmp_path / "notes"
-    run_job(write_job(tmp_path, build=f"os.system('echo started >> {notes}; setsid tail -f {notes} > /dev/null &')"))
+    (tmp_path / "job").mkdir()
+    build = f"os.system('echo started >> {notes}; setsid tail -f {notes} > /dev/null &')"
+    run_job(write_job(tmp_path / "job", build=build), unsaved=[str(notes)])
     assert len(notes.read_text().split()) >= 5, "one for the build at submission, and one for each block"
     eventually(lambda: not daemons(notes))
 
@@ -219,8 +221,9 @@ def test_the_build_at_submission_leaves_no_daemon_behind(run_job, tmp_path):
 def test_down_leaves_no_daemon_or_temporary_file(tmp_path):
     notes, name = tmp_path / "notes", secrets.token_hex(8)
     daemon = f"""env -i setsid sh -c 'trap "" TERM; touch $0/{name} {notes}; exec tail -f {notes}' $TMPDIR &"""
-    target = write_job(tmp_path, step=f"os.system({daemon!r}); __import__('time').sleep(600)")
+    (tmp_path / "job").mkdir()
+    target = write_job(tmp_path / "job", step=f"os.system({daemon!r}); __import__('time').sleep(600)")
     with quick_cluster(tmp_path) as cluster, cluster.client() as client:
-        client.submit(target, workers=1)
+        client.submit(target, workers=1, unsaved=[str(notes)])
         eventually(lambda: len(daemons(notes)) == 4)
     assert not daemons(notes) and not found_under(tmp_path, name) + found_under(Path(tempfile.gettempdir()), name)
