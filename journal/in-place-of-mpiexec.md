@@ -1,5 +1,7 @@
 # `ebbtide run` in place of `mpiexec`
 
+What comes back, and what a hangup does, are superseded by [syncing](syncing.md) and [attaching](attaching.md).
+
 The first `ebbtide run` submitted a program and showed a progress bar. A script that had called `mpiexec` then found no output on its
 pipe, no files in its directory, and a status of 0 or 1.
 

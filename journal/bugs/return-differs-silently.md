@@ -1,6 +1,6 @@
 # Files come back otherwise than after `mpiexec`, and nothing is said
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). Each time `run` exited with 0.
 
@@ -10,9 +10,13 @@ Status: partly fixed
 | The directory was renamed during the run. The files came to a new folder of the old name. | Missing folders are made. | That is named, and the status is 74. |
 | `.ebbtideignore` listed `out/`, and the script began with `rm -rf out`. An earlier run's files stayed among the new ones. | The job had no `out` to remove. | The folder is named, but they stay, and the status is 0. |
 
-**Still open.** In the last case the job's files look the same as after `mkdir -p out`, which rightly adds to the folder. So status 74 would fail right jobs, and removing the files could destroy results.
-An ignored file that the script removes with `rm -f` stays too, and is not named. Telling the two apart needs a record of removals that found nothing, which was not built.
+The first mend only named the folder. The job's files looked the same as after `mkdir -p out`, so status 74 would have failed right jobs, and removing the files could have destroyed results.
 
-**Cost.** One listing of each unshipped folder that the job has made too.
+**Rule.** Each ignored name is shipped as a placeholder. So the script's `rm` really removes something, the sync moves the user's file to `.ebbtide-kept`, and a read stops the job by name. A directory
+that has been moved gets no files, and the status is 74. See [syncing](../syncing.md).
 
-**Test.** `tests/programs/test_returns.py`. What is left is in `tests/known_issues/test_clients.py`.
+**Cost.** A link in the bundle and in each tree for every ignored file. A program that used to miss an ignored file, and did without it, now stops. Beyond 5,000 names, an ignored folder is the machine's own, and removing it stops the job or ends it with 74.
+
+**Limit.** Credentials, repositories and environments have no placeholders, so `rm -rf .git` does nothing. Nor has anything ignored on a host that allows no tracing.
+
+**Test.** `tests/programs/test_placeholders.py`.

@@ -1,6 +1,6 @@
 # `run > out.log` replaces `out.log`, and loses the output
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A script ended with `chmod -R` or `mv *.log results`. None of its 22 MB of output was left, and the status was 0.
 
@@ -14,6 +14,11 @@ With `2>&1 | tee run.log`, the command's own remarks also changed the log while 
 
 An independent tester (a model) found two faults in the first version, which are mended. A file that a pipe's reader had only inherited, such as a script's lock, or had open for reading too, counted as output. And a result that the job wrote to the output's own name came back beside it; if nothing has been printed there, it is now written into that file or replaces it, as the job did.
 
-**Still open.** A script that reads that file, or moves it, has the version that was shipped, without the output. Withholding the file would fail right scripts that only `tar` or move the folder, so that was not built.
+That left a script which read or moved the file with the version that was shipped, without the output.
 
-**Test.** `tests/programs/test_run.py` and `tests/cli/test_odd_streams.py`. What is left is in `tests/known_issues/test_clients.py`.
+**Rule.** The file is shipped as a placeholder, and nothing else is special about it. A script that moves or removes it makes the sync rename the user's file, to the new name or into `.ebbtide-kept`,
+and the output follows the open file. A script that reads it is stopped by name. See [syncing](../syncing.md).
+
+**Cost.** A right script that only runs `tar` over its folder now stops, until the output goes to a file elsewhere. That was the reason not to build this earlier; but no rule can tell such a script from one that needs the contents.
+
+**Test.** `tests/programs/test_placeholders.py`, `tests/programs/test_run.py` and `tests/cli/test_odd_streams.py`.

@@ -12,6 +12,7 @@ from ebbtide import JobError
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.submission import JobConfig, load_job_config, prepare
 from ebbtide.job.loading import shipping, whole_folder
+from ebbtide.snapshot.setup import Withheld
 
 KEY = "-----BEGIN PRIVATE KEY-----\nnot a real one\n-----END PRIVATE KEY-----\n"
 SECRETS = {
@@ -70,7 +71,9 @@ def test_ignored_files_and_secrets_stay_behind(case):
     left = {".git/HEAD": "", "old/a.h5": "", "b.log": "", "env/pyvenv.cfg": "", "access.json": access, ".ssh/id": ""}
     write(case, {**left, "keep.log": "", "named.log": "", ".ebbtideignore": "\ufeffold/\r\n*.log \r\n!keep.log"})
     kept = {"solver", "input.dat", ".petscrc", ".ebbtideignore", "keep.log", "named.log"}
-    assert names(shipped(case, include=["named.log", "*.json"])) == kept
+    copy = shipped(case, include=["named.log", "*.json"])
+    assert names(copy) == kept | {"old", "old/a.h5", "b.log"}
+    assert [Withheld.parse(os.readlink(copy / name)).why for name in ("old/a.h5", "b.log")] == ["ignored"] * 2
 
 
 def test_drawn_ignore_files_keep_what_git_keeps(case):
@@ -134,7 +137,8 @@ def test_an_included_link_brings_what_it_leads_to(case):
     (case / "current").symlink_to("meshes/v3")
     (case / "mesh").symlink_to("current/a")
     copy = shipped(case, "./solver", "mesh", "current/b", include=["mesh", "current/b"])
-    assert ((copy / "mesh").read_text(), names(copy / "meshes/v3")) == ("a", {"a", "b"})
+    assert ((copy / "mesh").read_text(), (copy / "current/b").read_text()) == ("a", "b")
+    assert Withheld.parse(os.readlink(copy / "meshes/v3/c"))
 
 
 def test_a_program_is_found_on_the_jobs_own_path_and_through_a_link(case):

@@ -111,13 +111,13 @@ def test_one_signal_after_the_programs_end_does_not_stop_the_return(start, clien
     assert process.returncode == -signal.SIGTERM
 
 
-def test_a_hang_up_that_comes_twice_counts_once(start, client, job, case):
+def test_a_hang_up_does_not_cut_a_cancellation_short(start, client, job, case):
     process = start(f"echo ready | tee out; {WAIT}")
     until_printed(client, job, "ready")
-    process.send_signal(signal.SIGHUP)
+    process.send_signal(signal.SIGTERM)
     assert any(b"cancelling" in line for line in process.stderr)
     process.send_signal(signal.SIGHUP)
-    assert (process.wait(PATIENCE_S), client.job(job).state) == (-signal.SIGHUP, "cancelled")
+    assert (process.wait(PATIENCE_S), client.job(job).state) == (-signal.SIGTERM, "cancelled")
     assert (case / "out").read_text() == "ready\n"
 
 

@@ -115,6 +115,9 @@ def status_if_any(client: Client, job: str) -> api.JobStatus | None:
 def leave(client: Client, job: str, signals: StopSignals, has_hung_up: bool = False) -> api.JobStatus | None:
     """Cancels the job, unless the terminal has gone. None if the job was never made, or may still run."""
     if signals.first == signal.SIGHUP or (has_hung_up and not signals.first):
+        with suppress(ClientError):
+            if status_if_any(client.with_patience(0), job) is None:
+                return None
         say(f"detached from {job}, which runs on. Take it up with `ebbtide attach {job}`")
         return None
     try:
