@@ -5,6 +5,9 @@
 It runs jobs to every state, kills all of the cluster's processes, and packs the cluster's directory together with
 `expected.json`, which holds what that release answers about each job when it opens the directory again. Paths, ports
 and credentials in the settings become placeholders such as `@DIRECTORY@`. Records and checkpoints are packed unchanged.
+
+Later releases store images of ranks, which are large and depend on the processor. So `test_saved_cluster.py` runs this
+script itself, with a folder and the path of `expected.json`, and the cluster's directory then stays in that folder.
 """
 
 import base64
@@ -98,14 +101,13 @@ def run_jobs(cluster, client):
     once_saved("killed")
 
 
-def describe(client, job):
+def describe(client, status):
     """What the release says of one job, beside what the job computes when it runs to its end with no cluster."""
-    status = client.job(job)
     params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at")}
-    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2]), **params)
+    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2])(**params))
     return {
         "status": msgspec.to_builtins(status),
-        "logs": [line.text for line in client.logs(job)],
+        "logs": [line.text for line in client.logs(status.id)],
         "whole": plain({name: getattr(whole, name) for name in ("result", "outputs", "states", "digest")}),
     }
 
@@ -171,18 +173,25 @@ def pack(directory, private, expected, destination):
 
 
 def make(scratch, destination):
+    if not (is_packed := destination.endswith(".tar.gz")):
+        SLOW["nap_s"] = 0.1  # so that no job ends too soon on a busy host
     with up(from_table({"directory": f"{scratch}/cluster", **SETTINGS}, ClusterConfig)) as cluster:
         client = cluster.client()
         run_jobs(cluster, client)
         kill(cluster)
-        assert count_archived(cluster) == ARCHIVED, "too slow: the jobs that ended last were archived too"
+        assert not is_packed or count_archived(cluster) == ARCHIVED, "too slow: the last jobs were archived too"
         stored = Path(shutil.copytree(cluster.directory, f"{scratch}/stored"))
         cluster.start()
         expected = {
-            "jobs": {job.name: describe(client, job.id) for job in client.jobs()},
+            "jobs": {job.name: describe(client, job) for job in [client.job(job.id) for job in client.jobs()]},
             "cost": {line.name: line.machine_minutes for line in client.cost().lines},
         }
-        pack(stored, placeholders(cluster), expected, destination)
+        if is_packed:
+            return pack(stored, placeholders(cluster), expected, destination)
+        kill(cluster)
+    shutil.rmtree(cluster.directory)
+    stored.rename(cluster.directory)
+    Path(destination).write_text(json.dumps(expected))
 
 
 def main(make):

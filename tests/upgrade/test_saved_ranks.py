@@ -1,30 +1,19 @@
-"""Jobs that an earlier release has suspended go on, once this code is installed over it.
+"""Jobs that an earlier release has suspended go on, once this code is installed over it."""
 
-An image holds its release's own C and Python, and depends on the processor. So none is stored here: that release's
-wheel is built from the repository's history.
-"""
-
-import contextlib
 import os
 import shutil
 import signal
 import subprocess
-import sys
-import sysconfig
-import venv
 from functools import partial
 from pathlib import Path
 
 import pytest
 
-from ebbtide.cluster import attach
 from ebbtide.protocol.api import ENDED
 from tests.conftest import eventually
-from tests.snapshot.hosts import DOCKER, deny
+from tests.upgrade.installs import CURRENT, FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES, PIP, Install, printed
 
-ROOT, SAVED = Path(__file__).parents[2], Path(__file__).with_name("saved")
-EARLIER = "ed243df4"  # the first commit that was released with images of ranks
-PIP = [sys.executable, "-m", "pip", "--quiet"]
+SAVED = Path(__file__).with_name("saved")
 PATIENCE_S = 150
 CLUSTER = 'directory = "cluster"\n[cloud]\nslots_per_machine = 4\nboot_s = [0.1, 0.3]\n'
 # At the upgrade, rank 0 has yet to start its second program, rank 1 has yet to call `MPI_Init`, and rank 2 is in MPI.
@@ -38,44 +27,6 @@ IN_FLIGHT = "./{mpi} . {end}; ./{mpi} . ."
 LATE_RESULT = [[11, 21, 12, 22], [0.5, 3.0], "child\n"]
 
 
-@pytest.fixture(scope="module")
-def wheels(tmp_path_factory):
-    """The earlier release's, and this code's."""
-    folder = tmp_path_factory.mktemp("wheels")
-    subprocess.run(["git", "archive", "-o", folder / "source.tar", EARLIER], cwd=ROOT, check=True)
-    (source := folder / "source").mkdir()
-    subprocess.run(["tar", "xf", "../source.tar"], cwd=source, check=True)
-    for name, project in {"earlier": source, "current": ROOT}.items():
-        offline = ["--no-index", "--no-deps", "--no-build-isolation"]
-        subprocess.run([*PIP, "wheel", *offline, "--wheel-dir", folder / name, project], check=True)
-    return [next((folder / name).glob("*.whl")) for name in ("earlier", "current")]
-
-
-class Install:
-    """A Python environment with an Ebbtide of its own, which finds all other packages in the tests' environment."""
-
-    def __init__(self, folder, wheel):
-        self.folder = folder
-        venv.create(folder, symlinks=True)
-        [self.packages] = folder.glob("lib/*/site-packages")
-        (self.packages / "others.pth").write_text(sysconfig.get_path("purelib"))
-        self.take(wheel)
-
-    def take(self, wheel):
-        subprocess.run([*PIP, "install", "--no-deps", "--upgrade", "--target", self.packages, wheel], check=True)
-
-    def ebbtide(self, *words, cwd, is_plain=False):
-        done = subprocess.run(
-            [self.folder / "bin/python", "-m", "ebbtide", *map(str, words)],
-            cwd=cwd,
-            stdin=subprocess.DEVNULL,
-            capture_output=True,
-            text=True,
-            preexec_fn=partial(deny, DOCKER) if is_plain else None,
-        )
-        assert done.returncode == 0, done.stdout + done.stderr
-
-
 class Site:
     """A cluster's folder, and jobs that run until `end` exists."""
 
@@ -86,15 +37,6 @@ class Site:
         shutil.copytree(SAVED, self.case)
         for mpi in "mpich", "openmpi":
             subprocess.run([f"mpicc.{mpi}", "-O1", "relay.c", "-o", mpi], cwd=self.case, check=True)
-
-    @contextlib.contextmanager
-    def up(self, install, is_plain=False):
-        try:
-            install.ebbtide("up", "cluster.toml", cwd=self.folder, is_plain=is_plain)
-            with attach(self.folder / "cluster").client() as client:
-                yield client
-        finally:
-            install.ebbtide("down", "-C", "cluster", cwd=self.folder)
 
     def submit_script(self, install, name, ranks, script, mpi):
         self.ranks[name] = ranks
@@ -134,22 +76,19 @@ class Site:
         return "-C", self.folder / "cluster", "--name", name, "--policy", "fixed", "--parsable"
 
 
-def printed(client, job):
-    return [line for entry in client.logs(job) if entry.rank is not None for line in entry.text.splitlines()]
-
-
+@pytest.mark.parametrize("release", [FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES])
 @pytest.mark.parametrize("is_plain", [False, True], ids=["namespaces", "plain"])
-def test_suspended_jobs_are_resumed_moved_and_rolled_back_after_an_upgrade(wheels, tmp_path, is_plain):
-    install, site = Install(tmp_path / "install", wheels[0]), Site(tmp_path)
-    with site.up(install, is_plain) as client:
+def test_suspended_jobs_are_resumed_moved_and_rolled_back_after_an_upgrade(wheel_of, tmp_path, is_plain, release):
+    install, site = Install(tmp_path / "install", wheel_of(release)), Site(tmp_path)
+    with install.up(tmp_path, is_plain) as client:
         site.submit_python(install)
         for mpi in "mpich", "openmpi":
             site.submit_script(install, f"staggered-{mpi}", 3, STAGGERED, mpi)
             site.submit_script(install, f"in-flight-{mpi}", 2, IN_FLIGHT, mpi)
         site.await_start(client)
-    install.take(wheels[1])
+    install.take(wheel_of(CURRENT))
     site.go.touch()
-    with site.up(install, is_plain) as client:
+    with install.up(tmp_path, is_plain) as client:
         reached = {name: client.resume(name).iteration for name in site.ranks}
         site.await_all(client, lambda job: job.iteration > reached[job.name] + 2)
         for name, key in {name: client.scale(name, 1).key for name in site.ranks}.items():
@@ -161,18 +100,20 @@ def test_suspended_jobs_are_resumed_moved_and_rolled_back_after_an_upgrade(wheel
         site.finish(client)
 
 
-@pytest.mark.parametrize("began_with", [0, 1], ids=["earlier", "current"])
-def test_after_a_reinstall_elsewhere_a_script_goes_on_and_a_python_job_names_its_install(wheels, tmp_path, began_with):
-    first, site = Install(tmp_path / "first", wheels[began_with]), Site(tmp_path)
+@pytest.mark.parametrize("began_with", [FIRST_WITH_IMAGES, CURRENT])
+def test_after_a_reinstall_elsewhere_a_script_goes_on_and_a_python_job_names_its_install(
+    wheel_of, tmp_path, began_with
+):
+    first, site = Install(tmp_path / "first", wheel_of(began_with)), Site(tmp_path)
     subprocess.run([*PIP, "--python", first.folder / "bin/python", "install", "-I", "mpich==5.0.2"], check=True)
-    with site.up(first) as client:
+    with first.up(tmp_path) as client:
         site.submit_python(first)
         for mpi in "mpich", "openmpi":
             site.submit_script(first, mpi, 2, IN_FLIGHT, mpi)
         site.await_start(client)
     removed = first.folder.rename(tmp_path / "removed")
     site.end.touch()
-    with site.up(Install(tmp_path / "second", wheels[1])) as client:
+    with Install(tmp_path / "second", wheel_of(CURRENT)).up(tmp_path) as client:
         for name in site.ranks:
             client.resume(name)
         eventually(lambda: any(str(first.folder) in line.text for line in client.logs("python")), PATIENCE_S)

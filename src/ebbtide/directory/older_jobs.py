@@ -11,7 +11,7 @@ from ebbtide.directory.shared_folder import NO_SHARED_FOLDER
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.legacy import outside_files
-from ebbtide.store.trees import SavedTree
+from ebbtide.store.trees import Entry, SavedTree
 
 _MOST_NAMED = 8
 
@@ -22,8 +22,10 @@ def check_outside_files(blobs: Blobs, job: str, trees: Sequence[SavedTree], unsa
     def still_saved(paths: Iterable[bytes]) -> list[str]:
         return [path for path in map(os.fsdecode, paths) if not any(covers(one, path) for one in unsaved)]
 
-    unsettled = still_saved(outside_files.unsettled(blobs, job, trees))
-    if not (paths := sorted({*unsettled, *still_saved(outside_files.changed(blobs, trees))})):
+    changed = outside_files.changed(blobs, trees)
+    changed_again = (entry.path for entry in changed if _differs_now(entry))
+    unsettled = still_saved(sorted({*outside_files.unsettled(blobs, job, trees), *changed_again}))
+    if not (paths := sorted({*unsettled, *still_saved(entry.path for entry in changed)})):
         return
     named = unsettled or paths
     names = ", ".join(map(as_pattern, named[:_MOST_NAMED])) + " and more" * (len(named) > _MOST_NAMED)
@@ -41,6 +43,17 @@ def check_outside_files(blobs: Blobs, job: str, trees: Sequence[SavedTree], unsa
         f"to be undone. `ebbtide result --files` fetches any that it has removed into {outside_files.FETCHED_AS}.\n"
         f"Put them back as they were at its last save, and {command}"
     )
+
+
+def _differs_now(saved: Entry) -> bool:
+    """A negative size stands for no state."""
+    try:
+        now = os.lstat(saved.path)
+    except OSError:
+        return bool(saved.mode)
+    if stat.S_ISREG(saved.mode):
+        return (now.st_size, now.st_mtime_ns) != (saved.size, saved.modified_ns)
+    return saved.size >= 0 and stat.S_IFMT(now.st_mode) != stat.S_IFMT(saved.mode)
 
 
 def _outermost(paths: Sequence[str]) -> list[str]:

@@ -37,13 +37,16 @@ class _Notes(Struct, array_like=True):
     paths_by_use: dict[str, dict[bytes, object]] = {}
 
 
-def changed(blobs: Blobs, trees: Sequence[SavedTree]) -> list[bytes]:
-    """The paths that the job had changed by the checkpoint with these trees."""
-    return sorted(entry.path for entry in _listed(blobs, trees) if not entry.is_only_held)
+def changed(blobs: Blobs, trees: Sequence[SavedTree]) -> list[Entry]:
+    """The files that the job had changed by the checkpoint with these trees, as they were then."""
+    return [entry for entry in _listed(blobs, trees) if not entry.is_only_held]
 
 
 def unsettled(blobs: Blobs, job: str, trees: Sequence[SavedTree]) -> list[bytes]:
-    """The paths that may not be as they were at that checkpoint, since the job ran on or they were wrong by then."""
+    """The paths that were wrong by that checkpoint, or that a worker first changed after it.
+
+    A worker told only of its first change to a file. So only the disk shows whether a `changed` one has changed again.
+    """
     paths = {entry.path for entry in _listed(blobs, trees) if entry.size == STALE or entry.access}
     paths.update(read_document(blobs, key, Entry).path for key in _keys_since(blobs, job, "elsewhere", trees))
     paths.update(read_document(blobs, key, RemovedFile).entry.path for key in _keys_since(blobs, job, "removed", trees))
