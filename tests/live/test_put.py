@@ -1,6 +1,7 @@
 """`ebbtide put` on a real cluster."""
 
 import os
+import shlex
 import signal
 
 import pytest
@@ -148,3 +149,34 @@ def test_bad_requests_are_refused_at_once_and_make_no_edit(shared_cluster, clien
         with pytest.raises(ClientError, match=why):
             client.put(job, files)
     assert client.wait(job, 120).edit is None
+
+
+@pytest.mark.parametrize("name", ["here.big", "linked/.netrc"])
+def test_the_command_that_a_placeholder_names_supplies_its_file(shared_cluster, client, tmp_path, name):
+    write(tmp_path, {"case/.ebbtideignore": "*.big", "case/here.big": "large", "data/.netrc": "large"})
+    (tmp_path / "case/linked").symlink_to(tmp_path / "data")
+    job = client.run(["sh", "-c", f"cat {name} > out"], 1, directory=tmp_path / "case").id
+    _, *words = shlex.split(client.wait(job, 120).error.split("`")[1])
+    run_command(*words, "-C", shared_cluster.directory, cwd=tmp_path)
+    client.resume(job)
+    assert client.wait(job, 120).state == "completed"
+    client.save_files(job, tmp_path / "fetched")
+    assert (tmp_path / "fetched/out").read_text() == "large"
+
+
+@pytest.mark.parametrize(("shared", "folders"), [(None, None), (None, "each"), ("", None)])
+def test_ranks_that_hold_the_old_file_open_are_still_moved_and_saved(start_cluster, tmp_path, shared, folders):
+    write(tmp_path, {"mesh": "coarse"})
+    script = "exec 3< mesh; echo ready; until [ -e go ]; do sleep 0.1; done; echo got $(cat <&3) $(cat mesh)"
+    with start_cluster(stores={} if shared is None else {"shared": shared}).client() as client:
+        job = client.run(["sh", "-c", script], 2, directory=tmp_path, folders=folders).id
+        eventually(lambda: log_of(client, job).count("ready") == 2)
+        write(tmp_path, {"mesh": "fine", "go": ""})
+        client.wait_edited(job, client.put(job, tmp_path / "mesh").number)
+        assert client.wait_scaled(job, client.scale(job, 1).key, 60).state == "granted"
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
+        client.put(job, tmp_path / "go")
+        client.resume(job)
+        assert (ended := client.wait(job, 120)).state == "completed" and not ended.rollbacks, ended.error
+        assert log_of(client, job).count("got coarse fine") == 2

@@ -180,3 +180,31 @@ def test_an_edit_that_one_worker_cannot_take_fails_the_job_and_is_left_out_from_
     assert stage.run(until=lambda: stage.edits[1].taken)
     assert steps_of(stage, 1) == {None}
     stage.finish_right()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("seed", range(10))
+def test_every_rank_has_every_edit_after_drawn_resizes_and_crashes(kind, seed):
+    stage = six_ranks(kind, seed=seed, iterations=800)
+    draw, first_taken = stage.kernel.random, {}
+
+    def note_boundaries():
+        for number, edit in enumerate(stage.edits, 1):
+            if edit.taken and kind == "python":
+                assert first_taken.setdefault(number, edit.taken.iteration) == edit.taken.iteration >= edit.not_before
+
+    for _ in range(25):
+        stage.run(draw.expovariate(1), until=note_boundaries)
+        if (act := draw.choice(["put", "put", "resize", "crash"])) == "put":
+            stage.put()
+        elif act == "crash":
+            stage.begin_term(draw.randint(1, 6))
+        elif stage.report and stage.report.settled == stage.assignment.number:
+            stage.resize(draw.randint(1, 6), move_coordinator=draw.random() < 0.5)
+    stage.settle()
+    stage.run(30, until=note_boundaries)
+    for number in range(1, len(stage.edits) + 1):
+        assert None not in (steps := steps_of(stage, number))
+        assert kind == "program" or steps == {max(first_taken[number], 0)}
+    stage.resize(6)
+    stage.finish_right()

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import shlex
 import shutil
 import stat
 from collections.abc import Iterator, Mapping, Sequence
@@ -12,7 +13,7 @@ from ebbtide.client.errors import ClientError
 from ebbtide.client.objects import ControllerObjects
 from ebbtide.client.transport import Transport, job_path
 from ebbtide.job.loading.shipping import version_of
-from ebbtide.job.spec import JobSpec
+from ebbtide.protocol.api import JobStatus
 from ebbtide.protocol.data import MAX_EDITED_FILES, NewEdit
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter
 from ebbtide.store.edits import EditedFile
@@ -20,9 +21,9 @@ from ebbtide.store.edits import EditedFile
 Files = Sequence[str | Path] | Mapping[str, str | Path]  # paths here; or, by its name in the job, each one's path here
 
 
-def new_edit(transport: Transport, job: str, spec: JobSpec, files: Files) -> NewEdit:
+def new_edit(transport: Transport, job: JobStatus, files: Files) -> NewEdit:
     """The first few megabytes go in the request, and the rest is uploaded now."""
-    named = files.items() if isinstance(files, Mapping) else [(_name_in_job(spec, Path(path)), path) for path in files]
+    named = files.items() if isinstance(files, Mapping) else [(_name_in_job(job, Path(path)), path) for path in files]
     sources: dict[str, Path] = {}
     for name, path in (found for top, given in named for found in _files_at(top, Path(given))):
         if sources.setdefault(name, path).resolve() != path.resolve():
@@ -39,7 +40,7 @@ def new_edit(transport: Transport, job: str, spec: JobSpec, files: Files) -> New
             edited.append(EditedFile(name, path.read_bytes(), mode=mode))
             room -= status.st_size
         else:
-            objects = ControllerObjects(transport, job_path(job, "edited"))
+            objects = ControllerObjects(transport, job_path(job.id, "edited"))
             with open(path, "rb") as file, ChunkWriter(objects, secrets.token_hex(12)) as writer:
                 shutil.copyfileobj(file, writer)
             edited.append(EditedFile(name, stored=writer.span, mode=mode))
@@ -48,14 +49,15 @@ def new_edit(transport: Transport, job: str, spec: JobSpec, files: Files) -> New
     return NewEdit(edited)
 
 
-def _name_in_job(spec: JobSpec, path: Path) -> str:
+def _name_in_job(job: JobStatus, path: Path) -> str:
     """A file in the folder that the job was submitted from keeps its place there. Any other has the name as typed."""
     real = path.resolve() if path.name in ("", "..") else path.parent.resolve() / path.name
-    for folder in spec.directory_names:
+    for folder in job.spec.directory_names:
         for known in (Path(os.path.abspath(path)), real) if ".." not in path.parts else (real,):
             if known.is_relative_to(folder):
                 return str(known.relative_to(folder))
-    if any(real.is_relative_to(folder) for folder in spec.own):
+    is_asked_for = f"`ebbtide put {job.id} {shlex.quote(str(real))}`" in (job.error or "")  # a placeholder's file
+    if is_asked_for or any(real.is_relative_to(folder) for folder in job.spec.own):
         return str(real)
     if path.is_absolute() or ".." in path.parts:
         raise ClientError(f"{path} is not in the job's directory or in a folder that it owns; name it with --as")
