@@ -6,10 +6,11 @@ import signal
 
 import pytest
 
-from ebbtide.client import ClientError, RefusedError
+from ebbtide.client import Client, ClientError, RefusedError
 from tests.conftest import eventually, run_command
 from tests.job.test_shipping import write
 
+KEY = "API_TOKEN=d41d8cd98f00b204e9800998ecf8427e\n"
 # Like OpenFOAM, it reads its controls again only if their time has risen by over 10 s.
 SOLVER = """
 import os, time
@@ -151,9 +152,9 @@ def test_bad_requests_are_refused_at_once_and_make_no_edit(shared_cluster, clien
     assert client.wait(job, 120).edit is None
 
 
-@pytest.mark.parametrize("name", ["here.big", "linked/.netrc"])
+@pytest.mark.parametrize("name", ["here.big", "linked/.env"])
 def test_the_command_that_a_placeholder_names_supplies_its_file(shared_cluster, client, tmp_path, name):
-    write(tmp_path, {"case/.ebbtideignore": "*.big", "case/here.big": "large", "data/.netrc": "large"})
+    write(tmp_path, {"case/.ebbtideignore": "*.big", "case/here.big": KEY, "data/.env": KEY})
     (tmp_path / "case/linked").symlink_to(tmp_path / "data")
     job = client.run(["sh", "-c", f"cat {name} > out"], 1, directory=tmp_path / "case").id
     _, *words = shlex.split(client.wait(job, 120).error.split("`")[1])
@@ -161,7 +162,7 @@ def test_the_command_that_a_placeholder_names_supplies_its_file(shared_cluster, 
     client.resume(job)
     assert client.wait(job, 120).state == "completed"
     client.save_files(job, tmp_path / "fetched")
-    assert (tmp_path / "fetched/out").read_text() == "large"
+    assert (tmp_path / "fetched/out").read_text() == KEY
 
 
 @pytest.mark.parametrize(("shared", "folders"), [(None, None), (None, "each"), ("", None)])
@@ -180,3 +181,18 @@ def test_ranks_that_hold_the_old_file_open_are_still_moved_and_saved(start_clust
         client.resume(job)
         assert (ended := client.wait(job, 120)).state == "completed" and not ended.rollbacks, ended.error
         assert log_of(client, job).count("got coarse fine") == 2
+
+
+def test_only_those_who_may_steer_can_put_and_an_isolated_job_may_change_what_it_gets(cluster, tmp_path):
+    write(tmp_path, {"case/deck": ""})
+    with cluster.client() as operator:
+        operator.add_user("alice", tmp_path / "alice.json"), operator.add_user("bob", tmp_path / "bob.json")
+    with Client.connect(tmp_path / "alice.json") as alice, Client.connect(tmp_path / "bob.json") as bob:
+        script = "until [ -e new/go ]; do sleep 0.1; done; echo more >> new/go && mv new/go new/gone"
+        job = alice.run(["sh", "-c", script], 1, directory=tmp_path / "case").id
+        alice.share(job, "bob", "read")
+        with pytest.raises(RefusedError, match="bob may not"):
+            bob.put(job, {"new/go": tmp_path / "case/deck"})
+        alice.share(job, "bob", "steer")
+        assert bob.put(job, {"new/go": tmp_path / "case/deck"}).number == 1
+        assert (ended := alice.wait(job, 120)).state == "completed", ended.error
