@@ -109,17 +109,23 @@ class ImageWriter:
         if makes_base and not known:  # files that are mapped later may come and go, so they stay the job's own
             files = self.share_files(checkpoints, mapped)
 
-        def store_ranks() -> tuple[dict[int, ImageIndex], list[Extent]]:
+        def store_pages() -> dict[int, ImageIndex]:
             with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
                 own = store_for_one_job(blobs, new_key(), [one for one in mapped.values() if one.sha256 not in files])
                 tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
-                rows = dict(zip(ranks, tables, strict=True))
-                indexes = {block: _index_of(rank, rows[block], streams, files | own) for block, rank in ranks.items()}
-                return indexes, self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
+            rows = dict(zip(ranks, tables, strict=True))
+            return {block: _index_of(rank, rows[block], streams, files | own) for block, rank in ranks.items()}
 
-        indexes, extents = (steps or Steps()).once("ranks", store_ranks)
-        if makes_base:
-            write_document(checkpoints.blobs, base_key, list(indexes.values())[:1] if has_loaded else [])
+        def store_pieces() -> list[Extent]:
+            with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
+                return self._store_pieces(checkpoints, blobs, iteration, ranks, indexes)
+
+        steps = steps or Steps()
+        indexes = steps.once("pages", store_pages)
+        if makes_base:  # before the states, which on a busy store would outlast the other workers' patience
+            base = list(indexes.values())[:1] if has_loaded else []
+            steps.once("base", partial(write_document, checkpoints.blobs, base_key, base))
+        extents = steps.once("states", store_pieces)
         self._indexes = {extent.checksum: indexes[extent.block] for extent in extents if extent.kind == "image"}
         self._shared = Steps()  # if a later save has nothing to build on, the store may have lost these files too
         return extents

@@ -115,12 +115,12 @@ class Boundaries:
         staying = {*reconfig.layout.members, *reconfig.committed_tasks(), *self._rounds.workers()}
         owners = reconfig.layout.epoch.owners
         self._out += checkpointer.review_uploads(now, staying, reconfig.gone.keys(), owners, reconfig.places)
-        # Output and files cannot be passed on, and ranks may be slow to arrive at their heir.
-        leavers = (checkpointer.unstored | checkpointer.uploaders) - staying
-        if leavers and (ending := attempt.notices.ending_soon(now)):
-            is_the_best_hope = not ending.isdisjoint(reconfig.layout.members)
-            if reconfig.awaits_succession or (ending & leavers and not is_the_best_hope):
-                self._out += checkpointer.give_up(before=self._rounds.iteration)
+        if not (ending := attempt.notices.ending_soon(now)):
+            return
+        if reconfig.awaits_succession:
+            self._out += checkpointer.free(now, reconfig.places.keys() - staying, self._rounds.iteration)
+        elif ending.isdisjoint(reconfig.layout.members):  # or else the save is the job's best hope
+            self._out += checkpointer.free(now, ending - staying, self._rounds.iteration)
 
     def pace_upload(self, now: float) -> None:
         attempt, reconfig, checkpointer = self._attempt, self._reconfig, self._checkpointer

@@ -1,5 +1,6 @@
 """The record of one save or fast copy in progress: which workers still owe what, and what the others have sent."""
 
+import math
 from dataclasses import dataclass, field
 
 from ebbtide.arithmetic.libraries import OPTIONAL, unused_by_both
@@ -17,6 +18,7 @@ class Upload:
     task: int  # that has them now
     rank: int  # the first of them
     heir: int | None = None  # to which they are on their way
+    passed_on_at: float = math.inf
 
 
 @dataclass
