@@ -103,10 +103,11 @@ class JobSpec(Struct, frozen=True):
 
 
 class Ending(Struct, frozen=True):
-    """How a program has ended. A Python job has one only if it has run to its end, and left a wrong file behind."""
+    """How a program has ended. A Python job has one only if a stop has killed its ranks."""
 
     status: int  # as `mpiexec` would exit
     cause: str = ""  # names the rank, unless every rank has exited with 0
+    is_stop: bool = False  # a cancellation or a limit has killed ranks that could not be saved
 
 
 class CheckpointRef(Struct, frozen=True):

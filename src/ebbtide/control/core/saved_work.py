@@ -46,7 +46,12 @@ class SavedWork:
 
     @property
     def restorable(self) -> list[CheckpointRef]:
-        """The checkpoints that can be read, newest first. A missing one counts, so that readers find it or name it."""
+        """Those of `readable` that hold states or a result."""
+        return [ref for ref in self.readable if not (ref.ending and ref.ending.is_stop)]
+
+    @property
+    def readable(self) -> list[CheckpointRef]:
+        """Where the job's files and printed output are, newest first. A missing one counts, so readers can name it."""
         record = self._record
         later = record.failed_ending, record.set_aside, record.missing, record.unrestored
         refs = *later, *reversed(record.checkpoints), self._origin
@@ -56,7 +61,7 @@ class SavedWork:
     def exit_status(self) -> int | None:
         """That of a program which has ended."""
         last = self._record.failed_ending or next(reversed(self._record.checkpoints), None)
-        return last.ending.status if last and last.ending else None
+        return last.ending.status if last and last.ending and not last.ending.is_stop else None
 
     @property
     def is_final(self) -> bool:

@@ -89,7 +89,7 @@ class Attempt:
         self.out.append(Send(self.reconfig.layout.members, message))
 
     def halt(self, ending: Ending | None) -> None:
-        """Cuts a program short, if there is a reason. The first reason counts."""
+        """Cuts the job short, if there is a reason. The first reason counts."""
         if ending and self.program.abort is None:
             self.program.abort = ending
             self.tell_members(peer.Halt(ending))

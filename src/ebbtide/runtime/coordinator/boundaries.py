@@ -97,7 +97,7 @@ class Boundaries:
             return  # no rank is captured until the last moves are cleared
         if checkpointer.has_final_states and not checkpointer.all_recorded and self._attempt.is_suspending(now):
             return  # or `result` would be cut short, and run again
-        if not self._attempt.is_program and not checkpointer.has_final_states:
+        if not (self._attempt.is_program or self._attempt.program.abort or checkpointer.has_final_states):
             if (hold := self._capture_final_states(now)).stage is not Stage.CAPTURED:
                 return
             if hold.images:

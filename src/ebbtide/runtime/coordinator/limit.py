@@ -7,7 +7,7 @@ lease, so the job stops renewing leases that long before it will have saved.
 import math
 from dataclasses import dataclass
 
-from ebbtide.protocol.control import ABANDONED_S
+from ebbtide.protocol.control import ABANDONED_S, LAST_TRIES_S
 
 SAVE_S = 20.0  # allowed for the last checkpoint, besides its iterations and twice the time that the one before took
 
@@ -23,6 +23,11 @@ class Limit:
     @property
     def holds_job(self) -> bool:
         return self._left_s <= 0 and not self.owes_checkpoint
+
+    @property
+    def is_overrun(self) -> bool:
+        """Whether the job has tried in vain to save at its limit, and its machines will soon power off."""
+        return self.owes_checkpoint and self._left_s < -LAST_TRIES_S
 
     def update(self, left_s: float, iteration_s: float, store_s: float) -> None:
         """`left_s` is infinite if there is no limit, or there is a controller."""

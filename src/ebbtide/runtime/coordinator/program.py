@@ -12,12 +12,13 @@ from ebbtide.job.spec import Ending
 from ebbtide.protocol.peer import Done
 
 DEADLOCK_STATUS = 124  # `mpiexec` would hang. This is the status of `timeout`, with which a script would have ended it
+STOP_STATUS = 137  # as a shell reports a process that was killed
 DEADLOCK_S = 10.0  # every rank must be blocked for this long, since a timer or a signal handler could still send
 SHORTEST_ROUND_S = 0.3  # a tick ends no younger round
 
 
 class ProgramRun:
-    """What the coordinator knows of a program's ranks. A Python job leaves all this as it begins."""
+    """What the coordinator knows of a program's ranks. Of all this, a Python job uses only `abort`."""
 
     def __init__(self) -> None:
         self.abort: Ending | None = None  # why the program is cut short

@@ -50,7 +50,7 @@ async def logs(call: Call) -> api.Logs:
     if lines and job.log.has_unsaved_lines:  # an archived job's copy must write nothing
         await call.leader.apply(lambda _: job.log.save_lines() if call.core.jobs.get(job.id) is job else None)
         await stored()
-    checkpoint = job.work.restorable[0].key if job.work.restorable else ""
+    checkpoint = job.work.readable[0].key if job.work.readable else ""
     copy, after = job.record.copy.ref.key if job.record.copy else "", lines[-1][0] if lines else after
     return api.Logs([line for _, line in lines], after, is_over, checkpoint, copy, bool(job.attempt.unsavable))
 

@@ -45,8 +45,9 @@ _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written|
 
 async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
-    state, refs, kept = job.record.state, job.work.restorable, dict(job.record.kept_output)
-    ref, with_trees = refs[back] if back < len(refs) else None, call.number("trees", 0)
+    state, kept, with_trees = job.record.state, dict(job.record.kept_output), call.number("trees", 0)
+    refs = job.work.readable if with_trees else job.work.restorable
+    ref = refs[back] if back < len(refs) else None
 
     def describe() -> bytes:
         try:
@@ -70,7 +71,7 @@ async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
 
 
 async def files(call: Call) -> web.Response:
-    job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
+    job, refs, blobs = call.job.full_id, call.job.work.readable, call.leader.resources.blobs
 
     has_stopped_early = call.job.record.state in ("suspended", "failed", "cancelled")
 
@@ -114,7 +115,7 @@ async def add_input(call: Call) -> None:
 
 
 async def printed(call: Call) -> SavedPrintouts:
-    job, refs, blobs = call.job.full_id, call.job.work.restorable, call.leader.resources.blobs
+    job, refs, blobs = call.job.full_id, call.job.work.readable, call.leader.resources.blobs
     with_unsaved, folder = call.number("unsaved", 0), store_folder(call)
     copies = [copy.ref] if with_unsaved and (copy := call.job.record.copy) else []
 
@@ -132,7 +133,7 @@ async def printed(call: Call) -> SavedPrintouts:
         return SavedPrintouts(None, [], unsaved, damage, folder)
 
     found = await call.stored(find)
-    if found.damage and refs != call.job.work.restorable:
+    if found.damage and refs != call.job.work.readable:
         raise BusyError("the job has replaced its checkpoint meanwhile")
     return found
 
