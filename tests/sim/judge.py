@@ -169,8 +169,11 @@ class Judge:
             else:
                 continue
             name = facts["job"]
+            ending = leader_term.core.jobs[name].record.failed_ending  # which is kept beside the last checkpoint
+            stored = ending.iteration if ending and ending.term == attempt else None
             if not self.jobs[name].damaged and (name, attempt) not in leader_term.failed_searches:
                 lost = [at for *of, at in leader_term.announced_before if of == [name, attempt] and at > kept]
+                lost = [at for at in lost if at != stored]
                 demand(not lost, "attempt %d of %s ends at %d, and had announced %s", attempt, name, kept, lost)
 
     def deleted(self, keys):

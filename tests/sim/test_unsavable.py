@@ -11,9 +11,9 @@ from tests.sim.test_copies import tell  # noqa: F401
 MODELS = ["python", "program"]
 
 
-def unsavable(tell, model):
+def unsavable(tell, model, iterations=80):
     """The job has saved, and has then run on for 20 s with a socket."""
-    story = tell(upload_s=0.1, cpu_s=0.005, iterations=800, is_large=False, model=model)
+    story = tell(upload_s=0.1, cpu_s=0.005, iterations=iterations, is_large=False, model=model)
     story.world.until(lambda: story.times("saved"))
     refuse(story, "rank 1 has a socket")
     story.world.run(20)
@@ -32,8 +32,8 @@ def check_and_resume(story, saved, reached):
     assert (work.restorable[0].iteration, work.exit_status, story.record.error) == (saved, None, None)
     story.world.ground.watchers.append(lambda *_: refuse(story, None))
     story.world.client.ask("resume", story.job, NO_LIMIT)
-    assert story.await_recovery() == saved and story.record.failed_ending is None
-    story.finish_promptly()
+    story.world.until(lambda: story.record.saved > saved)
+    assert story.record.restore.iteration == saved and story.record.failed_ending is None
 
 
 def reached(story):
@@ -47,12 +47,13 @@ def test_a_cancellation_stores_the_files_and_keeps_the_last_checkpoint(model, te
     story.world.client.ask("cancel", story.job)
     story.world.until(lambda: story.record.state == "cancelled", within_s=CANCEL_S)
     check_and_resume(story, saved, before)
+    story.finish_promptly()
 
 
 @pytest.mark.parametrize("model", MODELS)
 @pytest.mark.parametrize("has_controller", [True, False])
 def test_so_does_a_limit(model, has_controller, tell):
-    story, saved = unsavable(tell, model)
+    story, saved = unsavable(tell, model, iterations=10_000)
     before, world = reached(story), story.world
     world.client.ask("change_limits", story.job, LimitsChange(max_time_s=70))
     world.run(3)
