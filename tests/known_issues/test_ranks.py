@@ -8,11 +8,9 @@ from pathlib import Path
 import pytest
 
 from ebbtide import JobError
-from ebbtide.protocol.api import LimitsChange
 from ebbtide.snapshot.errors import Unsavable
 from tests.cloud.hosts import open_site
 from tests.conftest import eventually
-from tests.control.world import World
 from tests.fabric.harness import run_ranks
 from tests.fabric.puppets import Puppets
 from tests.known_issues.shown import Shown, expect
@@ -89,18 +87,6 @@ async def test_a_rank_is_saved_while_it_keeps_a_file_in_proc_that_it_has_begun_t
             await rank.save()
             return
         raise Shown("it was refused")
-
-
-@known("a connection cannot be saved, and a limit must hold")
-def test_a_job_that_cannot_be_saved_loses_no_work_at_its_limit():
-    job = (world := World()).start(2)
-    world.until(lambda: world.status(job).saved)
-    world.coordinator(job).unsavable = "rank 1 has a socket"
-    world.run(60)
-    reached = world.status(job).iteration
-    world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100))
-    world.until(lambda: world.status(job).state == "suspended", 500)
-    expect(world.status(job).saved >= reached, f"it is back at {world.status(job).saved}, from beyond {reached}")
 
 
 @known("a process has its variables in its own memory")

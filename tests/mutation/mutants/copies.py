@@ -6,6 +6,7 @@ COPIES, CHECKPOINTER = "runtime/coordinator/copies.py", "runtime/coordinator/che
 KEEPER, WRITER = "copies/keeper.py", "runtime/worker/copies.py"
 STORIES, KEEPERS = "tests/sim/test_copies.py::test_", "tests/copies/test_keepers.py::test_"
 SLOW_STORE, PASSING_ON = "tests/sim/test_slow_store.py::test_", "tests/runtime/test_passing_on.py::test_"
+UNSAVABLE = "tests/sim/test_unsavable.py::test_"
 PROGRESS = "tests/store/test_progress.py::test_"
 BAD_COPY = STORIES + "a_bad_copy_is_passed_over_for_the_other_or_else_for_the_store"
 DEAD_MACHINE = STORIES + "a_dead_machine_costs_under_30_s_though_nothing_is_saved_yet"
@@ -166,5 +167,17 @@ MUTANTS = [
         "An heir skips no chunk that was taken back",
         PROGRESS + "an_heir_goes_on_where_the_upload_stopped",
         ("store/progress.py", "            self._written = Written()\n", ""),
+    ),
+    mutant(
+        "killed-ranks-pass-for-saved",
+        "No state is read from the ending of a job whose ranks were killed",
+        UNSAVABLE + "a_cancellation_stores_the_files_and_keeps_the_last_checkpoint",
+        (WORK, " if not (ref.ending and ref.ending.is_stop)]", "]"),
+    ),
+    mutant(
+        "stop-drops-files",
+        "A job that cannot be saved stores its files before it stops",
+        UNSAVABLE + "a_cancellation_stores_the_files_and_keeps_the_last_checkpoint",
+        (COORDINATOR, "if cause and (is_ordered or", "if False and (is_ordered or"),
     ),
 ]
