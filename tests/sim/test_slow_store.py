@@ -34,7 +34,7 @@ def test_a_small_job_makes_copies_while_its_very_first_save_is_slow(tell):
     story.world.faults.crash_machine(story.machines[0])
     assert story.await_recovery() == copy.ref.iteration
     story.upload_s = 1
-    story.world.finish()
+    story.finish_promptly()
 
 
 def test_copies_go_on_while_a_suspension_that_was_called_off_is_still_saving(tell):

@@ -42,7 +42,7 @@ def test_an_heir_goes_on_where_the_upload_stopped(is_state, then, fails_first):
         leaver.pass_on(peer.PassOnRanks(5, 1, 2, peer.Place("", "")))
 
     def put_four_chunks(key, parts):
-        if not key.endswith((".0", ".1", ".2", ".3")):
+        if key.endswith((".4", ".5", ".p0")):
             fails_first or pass_on()
             raise then
         MemoryBlobs.put(blobs, key, parts)
