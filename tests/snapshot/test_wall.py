@@ -35,6 +35,10 @@ class Site:
         for name in "data/table", "cluster/token", "private", "home/key", "home/env/pyvenv.cfg", "home/env/bin/tool":
             (self.top / name).parent.mkdir(parents=True, exist_ok=True)
             (self.top / name).write_text(f"text of {name}")
+        for name in ".profile", ".cache":
+            (self.top / "home" / name).symlink_to(f"real{name}")
+        (self.top / "home/real.profile").touch()
+        (self.top / "home/real.cache/anothers").mkdir(parents=True)
         (self.top / "private").chmod(0o600)
         (self.top / "env").symlink_to("home/link")
         (self.top / "home/link").symlink_to("env")
@@ -91,6 +95,8 @@ def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
         "print(os.path.getsize(f'{TOP}/home/key'), os.path.exists(f'{TOP}/home/none'))": "16 False",
         "print(os.path.realpath(f'{TOP}/home/key', strict=True), os.path.isdir(f'{TOP}/cluster'))": "/home/key True",
         "open('/dev/stdout', 'w').write('printed'); open('/dev/null', 'w'); open('/dev/shm/a', 'w')": "printed",
+        "open(f'{TOP}/home/.cache/a', 'w'); print(os.listdir(f'{TOP}/home/.cache'))": "['a']",
+        "print(os.path.exists(f'{TOP}/home/.profile'))": "False",
         "print(bool(ctypes.CDLL(None).tmpfile()), os.geteuid() != 0)": "True True",
     }
     assert host.run(with_own_python, list(scripts)) == list(scripts.values())
@@ -98,6 +104,11 @@ def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
 
 async def with_own_python(scripts):
     return await outcomes(scripts, programs=["env/bin/python", "home/bin/python", "cluster/bin/python"])
+
+
+@pytest.mark.parametrize("name", ["root", "user"])
+def test_with_namespaces_a_rank_has_terminals_of_its_own(name):
+    assert HOSTS[name].run(outcomes, ["print(os.ttyname(os.openpty()[1]))"]) == ["/dev/pts/0"]
 
 
 def test_a_refused_read_stops_the_rank_though_its_code_would_run_on(host):

@@ -17,11 +17,13 @@ from pathlib import Path
 from ebbtide.base.isolation import Isolation
 
 # Through these a job could act as the cluster's user, by its keys, its terminals or the sockets of its services.
-_CLOSED = "~", "/run", "/dev/shm", "/dev/pts", "/dev/mqueue"
+_CLOSED = "~", "/run", "/dev/shm", "/dev/pts", "/dev/ptmx", "/dev/mqueue"
 _OF_THE_SYSTEM = "/run/systemd", "/run/udev", "/run/nscd", "/etc/resolv.conf"  # for names of users, hosts and devices
 _TEMPORARY = "/tmp", "/var/tmp"  # private folders keep appearing there, so these are never allowed whole
+# Ordinary scripts read these unasked. They are no input of a job, so each rank has its own in their place.
+_PERSONAL = ".cache", ".profile", ".bash_profile", ".bash_login", ".bashrc", ".bash_logout", ".gitconfig", ".condarc"
 _PACKAGE = str(Path(__file__).parents[1])
-_ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py"
+_ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py", "libexec/pyenv"
 
 
 class Wall:
@@ -32,7 +34,7 @@ class Wall:
         self.places: dict[str, bool] = {}  # the rank may read each, and all below it. True for a folder
         self.passages: dict[str, bool] = {}  # the folders above those. True if the rank may list it
         self.links: dict[str, str] = {}  # the text of each symbolic link in a passage that the rank may follow
-        self.cache = os.path.realpath(os.path.expanduser("~/.cache"))
+        self.personal = {os.path.realpath(os.path.expanduser(f"~/{name}")): name for name in _PERSONAL}
         self._hidden = _real(isolation.hidden)
         self._closed = self._hidden | _real(_CLOSED) - {"/"}
         programs = list(filter(os.path.isabs, programs))

@@ -23,6 +23,7 @@ from ebbtide.snapshot.x86_64 import Registers
 _AT_SYMLINK_NOFOLLOW = 0x100
 _STAT_BYTES, _STATX_BYTES = 144, 256
 _READS = "open", "exec", "chdir", "connect", "inotify_add_watch", "statfs"  # how the names of those calls begin
+_QUESTIONS = "stat", "readlink", "access", "xattr"  # parts of such calls' names
 _LOCKS = "/tmp/.libxsmm.*"  # see `base.unsaved.USUAL`
 
 
@@ -70,9 +71,10 @@ def _refusal(tree: Tree, wall: Wall, path: str) -> CannotGoOn:
 
 
 def _at_home(tree: Tree, wall: Wall, host: str, flags: int) -> str | None:
-    """Other jobs would share these places, so the rank's home stands in for them."""
-    if is_within(host, wall.cache) and not wall.place_of(host):
-        return f"{tree.view.home}/cache{host.removeprefix(wall.cache)}"
+    """The rank's own stand-in for what is the cluster user's, or what other jobs would share."""
+    for real, name in wall.personal.items():
+        if is_within(host, real) and not wall.place_of(host):
+            return f"{tree.view.home}/{name}{host.removeprefix(real)}"
     if flags & os.O_TMPFILE == os.O_TMPFILE and host in ("/tmp", "/var/tmp"):  # C's `tmpfile` ignores TMPDIR
         return f"{tree.view.home}/tmp"
     return tree.view.home + host if fnmatchcase(host, _LOCKS) else None
@@ -90,7 +92,7 @@ def _judge(
     host, later = path.host, arguments[path.argument + 1 :]
     if after.result not in (-errno.EACCES, -errno.ENOENT) or not os.path.lexists(host):
         return
-    is_question = ("stat" in name and name != "statfs") or name.startswith("readlink") or "access" in name
+    is_question = not name.startswith(_READS) and any(word in name for word in _QUESTIONS)
     asked = later[0] & (os.R_OK | os.X_OK) if "access" in name else os.X_OK if name.startswith("exec") else os.F_OK
     if is_question and not (asked or wall.hides(os.path.dirname(host))):
         _answer(task, name, os.fsencode(host), later, after)
@@ -104,6 +106,8 @@ def _answer(task: Task, name: str, host: bytes, later: tuple[int, ...], after: R
     try:
         if "access" in name:
             after.result = -errno.EACCES if later[0] & os.W_OK else 0
+        elif "xattr" in name:
+            after.result = 0 if "list" in name else -errno.ENODATA
         elif name.startswith("readlink"):
             after.result = syscall("readlink", host, found, min(later[1], len(found)))
             task.write(later[0], found.raw[: after.result])
