@@ -85,7 +85,7 @@ class DrawnDatabase(Writes):
 
 class ReadsDrawnDatabase(Writes):
     def cache(self, block):
-        folder = os.path.dirname(self.until) if self.how == "elsewhere" else "."
+        folder = os.path.dirname(self.until) if self.how == "by full path" else "."
         database = sqlite3.connect(f"{folder}/{block.index}-{time.time_ns()}.db")
         database.executescript("pragma synchronous=off; create table steps(i)")
         if self.how == "wal":
@@ -181,7 +181,7 @@ class OwnDatasets(Writes):
         block.cache[block.iteration % 8] = block.iteration
 
 
-class ConsumesElsewhere(Writes):
+class ConsumesByFullPath(Writes):
     """Each constructor makes a folder beside `until`, with a file that `setup` uses up."""
 
     def __init__(self, until, how=""):
@@ -209,7 +209,7 @@ class ConsumesElsewhere(Writes):
             assert os.system(f"cd {self.own}; test -e deck")
 
 
-class RemakesElsewhere(Writes):
+class RemakesByFullPath(Writes):
     """Each step makes and removes a file that the constructor has made too."""
 
     def __init__(self, until, how=""):
@@ -308,7 +308,7 @@ class TemporaryTable(Writes):
                 file.write(b"x" * 200_000)
 
 
-class RotatesElsewhere(Writes):
+class RotatesByFullPath(Writes):
     def cache(self, block):
         with open(script := f"begin{block.index}.sh", "w") as file:
             file.write("mkdir -p $1\nt=$(mktemp -d)\necho 1 > $t/a.dat\nrm $t/*.dat\n")
@@ -342,7 +342,7 @@ class LargeAndLogsItsEnd(LogsItsEnd):
         return {}
 
 
-class CountsElsewhere(Writes):
+class CountsByFullPath(Writes):
     def write(self, block, state):
         with open(f"{self.until}-{block.index}", "a") as file:
             assert file.tell() == block.iteration
@@ -411,7 +411,7 @@ class CopiesTheBest(Writes):
             getattr(shutil, self.how)(f"own-{block.index}", "best")
 
 
-class RotatesALogElsewhere(Writes):
+class RotatesALogByFullPath(Writes):
     def cache(self, block):
         handler = logging.handlers.RotatingFileHandler(f"{self.until}-{block.index}", maxBytes=1, backupCount=1)
         time.sleep(0.1)
@@ -455,7 +455,7 @@ class MapsOfAProgram(Writes):
         assert [one[0] for one in block.cache] == [block.iteration + 1, 0]
 
 
-class KeepsHdf5OpenElsewhere(Writes):
+class KeepsHdf5OpenByFullPath(Writes):
     """This format marks a file for as long as it is open."""
 
     def cache(self, block):

@@ -3,7 +3,7 @@ import shutil
 import pytest
 
 from tests.conftest import eventually
-from tests.data.rig import MODES, cluster_for
+from tests.data.rig import MODES, client_for, cluster_for
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -28,9 +28,9 @@ def cluster_in_mode(mode, tmp_path_factory):
 
 
 @pytest.fixture
-def in_mode(cluster_in_mode):
+def in_mode(cluster_in_mode, mode):
     """A client of a cluster for that mode, which saves often. The test's jobs are deleted afterwards."""
-    with cluster_in_mode.client() as client:
+    with client_for(mode, cluster_in_mode) as client:
         yield client
         for job in client.jobs():
             if job.state not in ("completed", "failed", "cancelled"):

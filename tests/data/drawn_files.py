@@ -27,7 +27,7 @@ from mpi4py import MPI
 import ebbtide
 
 BLOCKS, MOST_STEPS = 4, 20_000
-PLAN = {"outside": "", "keepers": [[]] * BLOCKS}
+PLAN = {"above": "", "keepers": [[]] * BLOCKS}
 
 
 class Keeper:
@@ -337,8 +337,8 @@ def open_keepers(stage, rank):
     keepers = {}
     for number, (name, its_stage, preparation, is_local) in enumerate(PLAN["keepers"][rank]):
         if its_stage == stage:
-            label = f"{rank}-{number}-{name}-{stage}-{preparation}-{'local' if is_local else 'outside'}"
-            arguments = name, preparation, os.path.join("" if is_local else PLAN["outside"], label, label)
+            label = f"{rank}-{number}-{name}-{stage}-{preparation}-{'local' if is_local else 'above'}"
+            arguments = name, preparation, os.path.join("" if is_local else PLAN["above"], label, label)
             held = ebbtide.once(prepare_and_open, *arguments) if stage == "once" else prepare_and_open(*arguments)
             keepers[label] = kinds()[name](arguments[-1], held)
     return keepers

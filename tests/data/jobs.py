@@ -138,20 +138,3 @@ class ReadsRegions(ebbtide.Job):
 
     def result(self, block, state):
         return [[one.shape, *(one[index] for index in self.INDICES)] for one in self.inputs]
-
-
-class AppendsElsewhere(ebbtide.Job):
-    """Each step writes another file outside its directory."""
-
-    blocks = 1
-
-    def __init__(self, log):
-        self.log = log
-
-    def setup(self, block):
-        return {}
-
-    def step(self, block, state):
-        time.sleep(0.02)
-        with open(f"{self.log}.{block.iteration}", "a") as log:
-            log.write("step\n")

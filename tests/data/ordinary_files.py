@@ -1,4 +1,4 @@
-"""Things that ordinary programs do with files, all in one job. The test adds a line that sets `CHOSEN` and `OUTSIDE`.
+"""Things that ordinary programs do with files, all in one job. The test adds a line that sets `CHOSEN` and `FAR`.
 
 Run as a script, it does the same with no Ebbtide, and prints what it saw.
 """
@@ -28,7 +28,7 @@ from mpi4py import MPI
 
 import ebbtide
 
-BLOCKS, CHOSEN, OUTSIDE = 4, [], ""
+BLOCKS, CHOSEN, FAR = 4, [], ""
 # They are set here.
 
 
@@ -307,8 +307,8 @@ class Linked(Habit):
         return lines(f"{self.path}/latest")
 
 
-class Elsewhere(Habit):
-    folder = property(lambda _: OUTSIDE)
+class ByFullPath(Habit):
+    folder = property(lambda _: FAR)
 
     def build(self):
         Path(f"{self.path}.new").write_text("header")
@@ -321,7 +321,7 @@ class Elsewhere(Habit):
         return lines(self.path)
 
 
-class ReplacedWhileOpen(Elsewhere):
+class ReplacedWhileOpen(ByFullPath):
     see = Renamed.see
 
     def build(self):
@@ -329,32 +329,32 @@ class ReplacedWhileOpen(Elsewhere):
         os.replace(f"{self.path}.new", self.path)
 
 
-class MovedIn(Elsewhere):
+class MovedIn(ByFullPath):
     def build(self):
         with tempfile.NamedTemporaryFile("w", delete=False) as file:
             file.write("header")
         shutil.move(file.name, self.path)
 
 
-class Truncated(Elsewhere):
+class Truncated(ByFullPath):
     def build(self):
         Path(self.path).touch()
         os.truncate(self.path, 0)
 
 
-class TruncatedStream(Elsewhere):
+class TruncatedStream(ByFullPath):
     def build(self):
         with open(self.path, "a") as file:
             file.truncate(0)
 
 
-class HeaderAppended(Elsewhere):
+class HeaderAppended(ByFullPath):
     def build(self):
         with open(self.path, "a") as file:
             file.write("header")
 
 
-class Counter(Elsewhere):
+class Counter(ByFullPath):
     def build(self):
         Path(self.path).write_text("0")
 
@@ -362,12 +362,12 @@ class Counter(Elsewhere):
         return Path(self.path).write_text(text := str(int(lines(self.path)) + 7)), text
 
 
-class RenamedElsewhere(Renamed, Elsewhere):
+class RenamedByFullPath(Renamed, ByFullPath):
     def see(self, step):
         return super().see(step)[0]
 
 
-class DrawnHdf5Elsewhere(Elsewhere):
+class DrawnHdf5ByFullPath(ByFullPath):
     def build(self):
         self.file = h5py.File(f"{self.path}-{secrets.token_hex(4)}.h5", "w")
         self.sums = self.file.create_dataset("sums", 8, int)
@@ -377,7 +377,7 @@ class DrawnHdf5Elsewhere(Elsewhere):
         return self.sums[:].tolist()
 
 
-class DrawnMapElsewhere(Elsewhere):
+class DrawnMapByFullPath(ByFullPath):
     def build(self):
         self.name = f"{tempfile.mkdtemp(dir=self.folder)}/sums"
         self.sums = np.memmap(self.name, int, "w+", offset=8200, shape=8)

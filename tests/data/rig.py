@@ -8,6 +8,7 @@ import sqlite3
 import sys
 import tarfile
 import zipfile
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -17,27 +18,19 @@ from tests.conftest import eventually, quick_cluster
 
 SUSPEND, KILL = 0, -1
 MODES = "private", "shared"
-# A job whose file begins with this leaves private mode before any of its own code runs.
-SHARE_AT_ONCE = """
-import os
-from mpi4py import MPI
-if (world := MPI.COMM_WORLD).size > 1:
-    world.rank or open("cue", "w").close()
-    world.Barrier()
-    assert os.path.exists("cue")
-    world.Barrier()
-    world.rank or os.remove("cue")
-    world.Barrier()
-"""
+FOLDERS = {"private": "each", "shared": "one"}  # for the jobs of each mode
 
 
 def cluster_for(mode, folder):
-    """That for private mode has no shared file system, so a job fails there if it tries to leave that mode."""
+    """That for private mode has no shared file system."""
     return quick_cluster(folder, stores={"shared": ""} if mode == "private" else {}, tuning={"save_every_s": 0.3})
 
 
-def preamble(mode):
-    return SHARE_AT_ONCE * (mode == "shared")
+def client_for(mode, cluster):
+    """Its Python jobs have one directory, or one for each block."""
+    client = cluster.client()
+    client.submit = partial(client.submit, folders=FOLDERS[mode])
+    return client
 
 
 def save_again(client, job):
@@ -52,9 +45,9 @@ def kill_a_worker(client, job):
     eventually(lambda: client.job(job).rollbacks > rollbacks)
 
 
-def disturb(client, job, events, mode="private"):
+def disturb(client, job, events):
     """An event is a number of workers, `SUSPEND`, `KILL` or a call. Returns how many rollbacks the job should have."""
-    rollbacks = int(mode == "shared")
+    rollbacks = 0
 
     def status():
         now = client.job(job)
@@ -66,9 +59,6 @@ def disturb(client, job, events, mode="private"):
         eventually(lambda: status().iteration > reached + 3, 100)
 
     run_on()
-    if rollbacks:  # which counts only if the job had iterated, and comes with a checkpoint at the latest
-        eventually(lambda: (status().saved or 0) > 3, 100)
-        rollbacks = status().rollbacks
     for event in events:
         if callable(event):
             event()
@@ -87,10 +77,10 @@ def disturb(client, job, events, mode="private"):
     return rollbacks
 
 
-def complete(client, job, until, events, mode="private"):
+def complete(client, job, until, events):
     """Disturbs a job that steps until the file `until` exists, and lets it end. Returns its status."""
     try:
-        rollbacks = disturb(client, job, events, mode)
+        rollbacks = disturb(client, job, events)
     finally:
         until.touch()
     status = client.wait(job, 100)
@@ -121,10 +111,10 @@ def sweep(differences):
     """Tries the seeds that the command line gives, as FIRST and COUNT, in both modes."""
     first, count = map(int, sys.argv[1:])
     for mode in MODES:
-        with TemporaryDirectory() as top, cluster_for(mode, Path(top)) as cluster, cluster.client() as client:
+        with TemporaryDirectory() as top, cluster_for(mode, Path(top)) as cluster, client_for(mode, cluster) as client:
             for seed in range(first, first + count):
                 (folder := Path(top, str(seed))).mkdir()
                 try:
-                    print(mode, seed, differences(client, mode, folder, seed) or "right", flush=True)
+                    print(mode, seed, differences(client, folder, seed) or "right", flush=True)
                 except Exception as error:
                     print(mode, seed, repr(error), flush=True)

@@ -41,9 +41,9 @@ class Clears(ebbtide.Job):
 
 @pytest.mark.parametrize("mode", ["private"], indirect=True)
 @pytest.mark.parametrize("how", ["files", "folder", "shell"])
-def test_arriving_blocks_leave_the_output_of_the_others(in_mode, mode, tmp_path, how):
+def test_arriving_blocks_leave_the_output_of_the_others(in_mode, tmp_path, how):
     params = {"until": str(tmp_path / "until"), "how": how}
     job = in_mode.submit(Clears, params, workers=2, policy="fixed").id
-    steps = complete(in_mode, job, tmp_path / "until", (1, 3, 2), mode).iteration
+    steps = complete(in_mode, job, tmp_path / "until", (1, 3, 2)).iteration
     assert in_mode.result(job) == [(steps, steps)] * 4
     assert len(in_mode.files(job)) == 4 * steps + 4

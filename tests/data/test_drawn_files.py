@@ -9,16 +9,16 @@ from pathlib import Path
 import pytest
 
 from tests.data import drawn_files
-from tests.data.rig import KILL, SUSPEND, complete, contents, preamble, sweep
+from tests.data.rig import KILL, SUSPEND, complete, contents, sweep
 
 KEEPERS = 6  # of each block
 
 
-def submit(client, mode, folder, keepers, params):
+def submit(client, folder, keepers, params):
     folder.mkdir()
-    plan = {"outside": str(folder / "outside"), "keepers": keepers}
+    plan = {"above": "../above", "keepers": keepers}
     source = Path(drawn_files.__file__).read_text().replace("# PLAN is set here.", f"PLAN = {plan!r}")
-    (folder / "drawn.py").write_text(preamble(mode) + source)
+    (folder / "drawn.py").write_text(source)
     with contextlib.chdir(folder):
         return client.submit(f"{folder}/drawn.py:Drawn", params, workers=2, policy="fixed").id
 
@@ -28,10 +28,10 @@ def outcome(client, job, folder):
     return client.result(job) | {str(path.relative_to(folder)): contents(path) for path in fetched}
 
 
-def differences(client, mode, folder, keepers, events=(4, 1, SUSPEND, 3, KILL, 2)):
-    job = submit(client, mode, folder / "disturbed", keepers, {"until": str(folder / "until")})
-    steps = complete(client, job, folder / "until", events, mode).iteration
-    calm = client.wait(submit(client, mode, folder / "calm", keepers, {"steps": steps}), 100)
+def differences(client, folder, keepers, events=(4, 1, SUSPEND, 3, KILL, 2)):
+    job = submit(client, folder / "disturbed", keepers, {"until": str(folder / "until")})
+    steps = complete(client, job, folder / "until", events).iteration
+    calm = client.wait(submit(client, folder / "calm", keepers, {"steps": steps}), 100)
     assert calm.state == "completed", calm.error
     found, expected = outcome(client, job, folder / "disturbed"), outcome(client, calm.id, folder / "calm")
     return {name: (found.get(name), expected.get(name)) for name, _ in _items(found) ^ _items(expected)}
@@ -63,17 +63,17 @@ CASES = {
 }
 
 
-def test_ways_that_once_went_wrong(in_mode, mode, tmp_path):
+def test_ways_that_once_went_wrong(in_mode, tmp_path):
     keepers = [(*keeper, True) for case in CASES.values() for keeper in case] + [
         ("Hdf5", "constructor", "files", False)
     ]
-    assert differences(in_mode, mode, tmp_path, [keepers] * drawn_files.BLOCKS, events=(4, SUSPEND, 1, 3)) == {}
+    assert differences(in_mode, tmp_path, [keepers] * drawn_files.BLOCKS, events=(4, SUSPEND, 1, 3)) == {}
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_drawn_ways_of_keeping_files(in_mode, mode, tmp_path, seed):
-    assert differences(in_mode, mode, tmp_path, drawn_files.draw_plan(seed, KEEPERS)) == {}
+def test_drawn_ways_of_keeping_files(in_mode, tmp_path, seed):
+    assert differences(in_mode, tmp_path, drawn_files.draw_plan(seed, KEEPERS)) == {}
 
 
 if __name__ == "__main__":
-    sweep(lambda client, mode, folder, seed: differences(client, mode, folder, drawn_files.draw_plan(seed, KEEPERS)))
+    sweep(lambda client, folder, seed: differences(client, folder, drawn_files.draw_plan(seed, KEEPERS)))

@@ -17,15 +17,15 @@ import pytest
 
 from tests.conftest import found_under
 from tests.data import drawn_operations
-from tests.data.rig import KILL, SUSPEND, complete, preamble, sweep
+from tests.data.rig import KILL, SUSPEND, complete, sweep
 
 
-def write_job(folder, mode, seed):
+def write_job(folder, seed):
     places = itertools.product(range(drawn_operations.BLOCKS), range(drawn_operations.FOLDERS))
     for (rank, number), name in itertools.product(places, drawn_operations.SHIPPED):
         (path := folder / f"local-{rank}-{number}" / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(f"shipped {name}\n")
-    source = preamble(mode) + Path(drawn_operations.__file__).read_text()
+    source = Path(drawn_operations.__file__).read_text()
     (folder / "drawn.py").write_text(source.replace("# SEED is set here.", f"SEED = {seed}\nBUNDLE = ['local-*']"))
 
 
@@ -41,15 +41,15 @@ def regular_files(folder):
     return {str(path.relative_to(folder)): path.read_bytes() for path in paths}
 
 
-def differences(client, mode, folder, seed):
-    write_job(folder / "shipped", mode, seed)
+def differences(client, folder, seed):
+    write_job(folder / "shipped", seed)
     for copy in ("job", "plain"):
         shutil.copytree(folder / "shipped", folder / copy)
     (folder / "job" / "not-shipped").mkdir()  # a file that the build seeks is shipped
     events = random.Random(seed).sample([4, 1, 3, 2, 4, 1, SUSPEND, KILL], 6)
     with contextlib.chdir(folder / "job"):
         job = client.submit("drawn.py:Drawn", {"until": str(folder / "until")}, workers=2, policy="fixed").id
-        status = complete(client, job, folder / "until", events, mode)
+        status = complete(client, job, folder / "until", events)
         seen = client.result(job)
         client.save_files(job, folder / "fetched")
     found = []
@@ -64,8 +64,8 @@ def differences(client, mode, folder, seed):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_drawn_operations(in_mode, mode, tmp_path, seed):
-    assert not (found := differences(in_mode, mode, tmp_path, seed)), "\n".join(found)
+def test_drawn_operations(in_mode, tmp_path, seed):
+    assert not (found := differences(in_mode, tmp_path, seed)), "\n".join(found)
 
 
 if __name__ == "__main__":

@@ -1,7 +1,7 @@
 """A job that starts from another is a new process among the files that the other's steps had written."""
 
 from tests.conftest import eventually
-from tests.data.rig import disturb, preamble
+from tests.data.rig import disturb
 
 KEEPER = """
 import ctypes, os, sqlite3, time
@@ -40,10 +40,10 @@ class Keeper(ebbtide.Job):
 """
 
 
-def test_a_job_goes_on_in_the_others_files_unless_it_empties_them(in_mode, mode, tmp_path):
-    (tmp_path / "job.py").write_text(preamble(mode) + KEEPER)
+def test_a_job_goes_on_in_the_others_files_unless_it_empties_them(in_mode, tmp_path):
+    (tmp_path / "job.py").write_text(KEEPER)
     job = in_mode.submit(target := f"{tmp_path}/job.py:Keeper", {"steps": 100_000}).id
-    disturb(in_mode, job, (), mode)
+    disturb(in_mode, job, ())
     in_mode.cancel(job)
     done = eventually(lambda: (status := in_mode.job(job)).state == "cancelled" and status.saved, 100)
     for steps in done + 2, done + 4:

@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from tests.conftest import found_under
-from tests.data import at_exit, common_files, one_changes, shared_maps, travelling
-from tests.data.rig import KILL, SUSPEND, cluster_for, complete, contents, preamble
+from tests.data import at_exit, common_files, travelling
+from tests.data.rig import KILL, SUSPEND, client_for, cluster_for, complete, contents
 from tests.data.together import kind_of
 
 EVENTS = 4, 1, SUSPEND, 3, KILL, 2
@@ -25,7 +25,7 @@ FORTRAN = "subroutine go(f, k)\nreal(8), external :: f\nwrite(20 + k, *) f()\nen
 APART = {
     "databases": [
         "DrawnDatabase",
-        *(f"ReadsDrawnDatabase:{how}" for how in ("", "wal", "elsewhere")),
+        *(f"ReadsDrawnDatabase:{how}" for how in ("", "wal", "by full path")),
         *(f"LocksItsDatabase:{how}" for how in (WAL, ALONE, f"{ALONE}; {WAL}")),
     ],
     "names and links": [
@@ -55,10 +55,10 @@ APART = {
         "WritesEarly",
         "TakesTheLead",
     ],
-    "files elsewhere": [
-        *(f"ConsumesElsewhere:{how}" for how in ("", "a program looks")),
-        *(f"RemakesElsewhere:{how}" for how in ("a program", "h5py", "another block")),
-        *("RotatesElsewhere", "RotatesALogElsewhere", "CountsElsewhere", "KeepsHdf5OpenElsewhere"),
+    "full paths": [
+        *(f"ConsumesByFullPath:{how}" for how in ("", "a program looks")),
+        *(f"RemakesByFullPath:{how}" for how in ("a program", "h5py")),
+        *("RotatesByFullPath", "RotatesALogByFullPath", "CountsByFullPath", "KeepsHdf5OpenByFullPath"),
     ],
     "libraries": [
         "Logger",
@@ -80,7 +80,7 @@ APART = {
         "WrittenUnseen",
         "OneWritesWhatAllOpen",
         "OneLogForAll",
-        "ScriptEmptiesLogElsewhere",
+        "ScriptEmptiesLogByFullPath",
         "CDescriptor",
         "CDescriptorToReadToo",
         "CDescriptorFromSetup",
@@ -93,7 +93,7 @@ JOINED = {
     "files of one name": [
         *(f"OneMap:{how}" for how in ("emptied", "filled", "one writer")),
         *("OneWritesTheDatabase", "CopiesTheBest:copy2", "CopiesTheBest:move", "OneRemoves", "PutsBack"),
-        *("MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog"),
+        *("RemakesByFullPath:another block", "MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog"),
     ],
     "logs and HDF5": ["ReadsTheLogOfAll", "ProgramReadsTheLogOfAll", "OwnPartOfOneFile", "SearchesTheHdf5OfAll"],
     "large files": ["LargeOutput"],
@@ -121,10 +121,10 @@ def described(folder):
     return {name: sorted(versions) for name, versions in found.items()}
 
 
-def check_against_mpiexec(client, folder, cases, turns, mode, start=""):
+def check_against_mpiexec(client, folder, cases, turns):
     def params(name):
         (folder / name / "work").mkdir(parents=True)
-        return {"until": f"{folder}/until", "outside": f"{folder}/{name}/outside", "cases": cases, "turns": turns}
+        return {"until": f"{folder}/until", "cases": cases, "turns": turns}
 
     if "CallsFortran:LIBRARY" in cases:
         (folder / "go.f95").write_text(FORTRAN)
@@ -134,11 +134,11 @@ def check_against_mpiexec(client, folder, cases, turns, mode, start=""):
     for name in MODULES.split():
         text = Path(__file__).with_stem(name).read_text()
         (project / f"{name}.py").write_text(text.replace("from tests.data import", "import").replace("tests.data.", ""))
-    (project / "job.py").write_text(f"{start}\nimport together\nclass Job(together.Together): pass")
+    (project / "job.py").write_text("import together\nclass Job(together.Together): pass")
 
     blocks = kind_of(cases[0]).blocks
     job = client.submit(f"{project}/job.py:Job", params("found"), workers=2, policy="fixed")
-    status = complete(client, job.id, folder / "until", [min(event, blocks) for event in EVENTS], mode)
+    status = complete(client, job.id, folder / "until", [min(event, blocks) for event in EVENTS])
     client.save_files(job.id, folder / "found/work")
 
     command = [
@@ -159,36 +159,17 @@ def check_against_mpiexec(client, folder, cases, turns, mode, start=""):
 
 @pytest.mark.parametrize("group", APART)
 def test_jobs_that_need_no_shared_file_system(in_mode, mode, tmp_path, group):
-    check_against_mpiexec(in_mode, tmp_path, APART[group], ["build"] * (mode == "shared"), mode, preamble(mode))
+    check_against_mpiexec(in_mode, tmp_path, APART[group], ["build"] * (mode == "shared"))
 
 
 @pytest.mark.parametrize("mode", ["shared"], indirect=True)
 @pytest.mark.parametrize("group", JOINED)
-def test_jobs_whose_ranks_need_each_others_files(in_mode, mode, tmp_path, group):
-    check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"], mode)
+def test_jobs_whose_ranks_need_each_others_files(in_mode, tmp_path, group):
+    check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"])
 
 
 def submit(client, folder, kind, **params):
     return client.submit(kind, {"until": str(folder / "until"), **params}, workers=2, policy="fixed").id
-
-
-NEEDED = [
-    (shared_maps.Columns, {"how": "cache"}, "map.npy"),
-    (common_files.OneHdf5File, {}, "out.h5"),
-    (common_files.OwnDatasets, {}, "out.h5"),
-    (common_files.OneWritesTheDatabase, {}, "rows.db"),
-    (one_changes.MakesAStampedTable, {}, "table"),
-    (one_changes.HeadsAnEmptyLog, {}, "log"),
-    (one_changes.LocksToLead, {"how": "flock"}, "lock"),
-    (one_changes.LocksToLead, {"how": "lockf"}, "lock"),
-]
-
-
-@pytest.mark.parametrize("mode", ["private"], indirect=True)
-def test_with_no_shared_file_system_such_a_job_stops_and_names_the_file(in_mode, tmp_path):
-    for kind, params, name in NEEDED:
-        status = in_mode.wait(submit(in_mode, tmp_path, kind, **params), 100)
-        assert status.state == "failed" and re.search(f"needs '{name}.*no shared file system", status.error), kind
 
 
 @pytest.mark.parametrize("mode", ["private"], indirect=True)
@@ -220,7 +201,7 @@ def test_another_program_may_read_a_running_jobs_log(tmp_path):
     def read_logs():
         assert [path.read_text() for path in found_under(cluster.directory, "appended")]
 
-    with cluster_for("private", tmp_path) as cluster, cluster.client() as client:
+    with cluster_for("private", tmp_path) as cluster, client_for("private", cluster) as client:
         job = submit(client, tmp_path, common_files.OneLogAndProgramsInSteps)
         complete(client, job, tmp_path / "until", (*[read_logs] * 5, 3))
 

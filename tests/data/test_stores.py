@@ -99,17 +99,3 @@ def test_so_does_a_job_that_is_saved_whole(start_cluster, tmp_path):
         status = client.wait(job, 120)
         assert (status.state, status.rollbacks, client.result(job)) == ("completed", 0, status.iteration)
         assert any("full" in line.text for line in client.logs(job))
-
-
-@may_mount
-def test_a_job_that_waits_to_change_an_outside_file_says_that_the_store_is_full(start_cluster, tmp_path):
-    """`down` goes by that. No save can begin in the middle of the step, so none finds it out."""
-    disk = SmallDisk(tmp_path / "disk", 400)
-    cluster = start_cluster(tuning={"save_every_s": 1e6}, stores={"checkpoints": str(disk.folder / "store")})
-    with cluster.client() as client:
-        job = client.submit(jobs.AppendsElsewhere, {"log": str(tmp_path / "log")}, workers=1).id
-        eventually((tmp_path / "log.1").exists, 120)
-        with disk.kept_full():
-            eventually(lambda: client.job(job).is_store_full and "/elsewhere/" in client.job(job).reason, 30)
-        eventually(lambda: not client.job(job).is_store_full)
-        client.cancel(job)

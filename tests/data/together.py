@@ -31,11 +31,11 @@ class Member:
 
     cache = state = None
 
-    def __init__(self, number, case, outside):
+    def __init__(self, number, case, far):
         self.index, name = world().rank, f"{number}-{kind_of(case).__name__}"
         self.folder = os.path.abspath(name)
-        self._make = partial(kind_of(case), f"{outside}/{name}/until", *case.split(":", 1)[1:])
-        for folder in self.folder, f"{outside}/{name}":
+        self._make = partial(kind_of(case), f"{far}/{name}/until", *case.split(":", 1)[1:])
+        for folder in self.folder, f"{far}/{name}":
             os.makedirs(folder, exist_ok=True)
         self.Barrier, self.gather = world().Barrier, world().gather
 
@@ -60,10 +60,11 @@ class Member:
 class Together(ebbtide.Job):
     """Steps until the file `until` exists. In the hooks that `turns` names, one rank runs at a time."""
 
-    def __init__(self, until, outside, cases, turns):
+    def __init__(self, until, cases, turns):
         self.until, self.turns, self.blocks = until, turns, kind_of(cases[0]).blocks
+        far = os.path.abspath("far")
         is_trial = world().size == 1  # submitting runs the constructor too
-        self.members = [Member(number, case, outside) for number, case in enumerate(cases) if not is_trial]
+        self.members = [Member(number, case, far) for number, case in enumerate(cases) if not is_trial]
         self._each("build", Member.build)
 
     def _each(self, hook, call):

@@ -170,7 +170,7 @@ class OwnPartOfOneFile(Four):
         return sum(os.pread(self.file.fileno(), MOST_STEPS, index * MOST_STEPS))
 
 
-class ScriptEmptiesLogElsewhere(Four):
+class ScriptEmptiesLogByFullPath(Four):
     def cache(self, block):
         Path("begin.sh").write_text(f": > {self.until}.$1")
         shell(f"sh begin.sh {block.index}")

@@ -61,7 +61,7 @@ def overwriting():
 
 
 if __name__ == "__main__":
-    from tests.data.rig import MODES, cluster_for, preamble
+    from tests.data.rig import MODES, client_for, cluster_for
 
     with tempfile.TemporaryDirectory() as top, chdir(top):
         overwriting()
@@ -69,8 +69,12 @@ if __name__ == "__main__":
             print("plain", costs() | overwriting())
             shutil.rmtree("out")
     for mode in MODES:
-        with tempfile.TemporaryDirectory() as top, cluster_for(mode, Path(top)) as cluster, cluster.client() as client:
+        with (
+            tempfile.TemporaryDirectory() as top,
+            cluster_for(mode, Path(top)) as cluster,
+            client_for(mode, cluster) as client,
+        ):
             (project := Path(top, "project")).mkdir()
-            (project / "job.py").write_text(preamble(mode) + Path(__file__).read_text().partition("\nif __name__")[0])
+            (project / "job.py").write_text(Path(__file__).read_text().partition("\nif __name__")[0])
             for _ in range(3):
                 print(mode, client.result(client.wait(client.submit(f"{project}/job.py:Costs").id, 200).id), flush=True)

@@ -8,6 +8,7 @@ from msgspec import structs
 
 from ebbtide.job.spec import JobSpec, Limits, Program
 from ebbtide.protocol.api import ScaleStatus, job_id
+from ebbtide.protocol.control import FileRules
 from tests.control.verbs import handler
 from tests.sim.kernel import Process
 
@@ -67,7 +68,7 @@ class Client(Process):
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
         known.submitted = SimpleNamespace(code_checksum="checksum")
-        known.work = SimpleNamespace(is_final=False)
+        known.files = FileRules()
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
     def ask(self, verb, *args, then=None):

@@ -7,8 +7,8 @@ import os
 from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 
-# What a cluster adds to each job's own. CP2K's matrix library locks a file in /tmp, whatever TMPDIR says.
-USUAL = ("~/.cache/*", "/tmp/.libxsmm.*")
+# What a cluster adds to each job's own. CP2K's matrix library and MPICH's launcher use /tmp, whatever TMPDIR says.
+USUAL = ("~/.cache/*", "/tmp/.libxsmm.*", "/tmp/hydra_hwloc_xmlfile_*")
 _MOST_BYTES = 8192  # of one job's, since the order of each of its tasks may carry them
 
 

@@ -203,7 +203,7 @@ MUTANTS = [
         "stall-waits-twice",
         "A stall is reported without a second wait for the silent worker",
         "tests/runtime/test_handoff.py::test_a_stuck_recipient_ends_the_handoff_in_bounded_time",
-        ("runtime/coordinator/failures.py", "self.watchdog.silent_for(ANSWER_S)", "()"),
+        ("runtime/coordinator/last_output.py", "self._silent_since.get(task, now)", "now"),
     ),
     mutant(
         "immovable-resized",

@@ -10,14 +10,25 @@ class LastOutput:
     def __init__(self, out: list[CoordinatorAction]) -> None:
         self._out = out
         self._excused: set[int] = set()
-        self._asked_at: float | None = None
+        self._silent_since: dict[int, float] = {}  # by worker, the time of the first question that it has not answered
+        self._has_asked = False
+
+    def asked(self, now: float, members: list[int]) -> None:
+        """Probes count too, so that a stall is reported with no second wait for the worker that has caused it."""
+        self._silent_since = {task: self._silent_since.get(task, now) for task in members}
+
+    def answered(self, task: int) -> None:
+        if not self._has_asked:
+            self._silent_since.pop(task, None)
 
     def delays_failure(self, now: float, members: list[int]) -> bool:
-        if self._asked_at is None:
-            self._asked_at = now
+        if not self._has_asked:
+            self._has_asked = True
+            self.asked(now, members)
             self._out.append(Send(members, KeepOutput(is_last=True)))
-        return not self._excused.issuperset(members) and now <= self._asked_at + ANSWER_S
+        awaited = self._silent_since.keys() - self._excused
+        return any(now <= self._silent_since[task] + ANSWER_S for task in awaited)
 
     def stop_awaiting(self, task: int) -> None:
-        """The worker has stored its output, is lost, or has long been silent."""
+        """The worker has stored its output, or is lost."""
         self._excused.add(task)

@@ -66,7 +66,6 @@ class Watchdog:
         self._last_counts: dict[int, tuple[int, int, int]] = {}  # from each worker, since the last `Done`
         self._answers: dict[int, Blocked] = {}
         self._listening: dict[int, int] = {}  # the last probe that each finished worker has answered
-        self._unanswered_s: dict[int, float] = {}  # for how long each member has been probed in vain
         self._before: dict[int, tuple[int, int]] | None = None
         self._bytes_before = 0
         self._awaits_store_until = now
@@ -133,7 +132,6 @@ class Watchdog:
         return any(waited_s > max(OVERDUE_S, 3 * before_s - ABANDONED_S) for waited_s, before_s in waits)
 
     def answered(self, task: int, answer: Blocked | Listening) -> None:
-        self._unanswered_s.pop(task, None)
         if isinstance(answer, Listening):
             if answer.working:
                 self._got_further()
@@ -195,9 +193,4 @@ class Watchdog:
         self.probe_id += 1
         quiet = self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
         # Only probes renew the members' leases within a round, so a long round is probed even if it is not quiet.
-        if probes := not young and (quiet or self._round_s >= LEASE_RENEWAL_S):
-            self._unanswered_s = {task: self._unanswered_s.get(task, 0.0) + passed_s for task in current.layout.members}
-        return probes
-
-    def silent_for(self, least_s: float) -> list[int]:
-        return [task for task, silent_s in self._unanswered_s.items() if silent_s >= least_s]
+        return not young and (quiet or self._round_s >= LEASE_RENEWAL_S)
