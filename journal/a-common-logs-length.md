@@ -1,5 +1,7 @@
 # A question about a common log's length is heard where the program asks it
 
+Superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 **The problem.** In private mode each rank appends to its own part of a common log. `fstat`, `lseek` and `ftell` gave that part's length, so "write the heading if the file
 is empty" wrote one for each rank, and nothing said so. The system calls cannot all count as needs: `fopen` seeks to the end, the first `fputs` calls `fstat`, and
 Python's `open` does both. A plain common log must work with no shared file system.

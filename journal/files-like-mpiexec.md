@@ -1,5 +1,7 @@
 # Private mode learns the ordinary habits, and buffers are flushed after every hook
 
+Superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 **The problem.** 0.5.0's tests hold about a hundred jobs that use files. They now run as processes, with no shared file system and with one, and are compared with the
 same hooks under `mpiexec`. Up to 15 share one job, each in its own folder, so that they share six disturbances. Shared mode differed only over a named pipe and a rename
 from `TMPDIR`. The rest was in private mode, or at a job's end.

@@ -1,5 +1,7 @@
 # A rollback builds a new directory, and the journal is only ever read
 
+Partly superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 **The problem.** Release 0.5.0 gave each worker a directory, and worked out from inside Python which block had used which file. Blocks could not
 pass data through files, and compiled code's writes had to be guessed. An MPI program expects one directory, which must go back with the job.
 

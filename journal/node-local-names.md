@@ -1,5 +1,7 @@
 # A rank that expects another's file on its node stops the job
 
+Partly superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 **The problem.** On one host `mpiexec` gives all ranks one `/dev/shm` and one `TMPDIR`. Ours have one each, so a program that passed data there went on with a part of it, and nothing said so.
 
 | option | outcome |

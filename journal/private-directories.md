@@ -1,5 +1,7 @@
 # Ranks keep their own directories until one needs another's file
 
+Superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 Many clouds have no shared file system, and 0.5.0 needed none. So a Python job begins with a tree for each rank. That is right only while no
 rank depends on another's file. In a prototype without a check, a job that merges its blocks' parts gave `0` where MPI gives `012345`.
 

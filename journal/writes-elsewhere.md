@@ -1,5 +1,7 @@
 # Writes outside a job's directory are undone only where the job alone has written
 
+Superseded by [A job changes only what it owns](a-job-changes-only-what-it-owns.md).
+
 The prototype refused to save a rank that wrote outside its directory. That would leave every job with a log in `/home` unmovable. Ignoring such writes
 doubles lines after a rollback, and gives a job that reads them a wrong answer. Storing the files would make Ebbtide the owner of a user's data.
 

@@ -37,7 +37,9 @@ def main() -> None:
     parser.add_argument("--round-trip-ms", type=float, default=0.5, help="between two hosts")
     parser.add_argument("--slots", type=int, default=2, help="of each host; a job has up to twice as many workers")
     parser.add_argument("--save-every-s", type=float, default=2.0)
-    parser.add_argument("--private", action="store_true", help="gives the cluster no shared file system")
+    parser.add_argument(
+        "--private", action="store_true", help="gives the cluster no shared folder, and each rank its own"
+    )
     parser.add_argument("--ballast", type=int, nargs=3, default=[120, 32, 100], metavar=("RANKS", "MIB", "STEPS"))
     given = parser.parse_args()
     recipes = RECIPES | {"ballast": ballast(*given.ballast)}
@@ -68,6 +70,7 @@ def _try(cluster: Cluster, recipe: Recipe, folder: Path, right: outcomes.Outcome
     with cluster.client() as client:
         stdin, began = recipe.stdin and folder / recipe.stdin, time.monotonic()
         options = {"name": folder.name, "directory": folder, "stdin": stdin, "env": outcomes.VARIABLES}
+        options["folders"] = None if cluster.config.shared_folder else "each"
         job = client.run(outcomes.command_of(recipe, folder), recipe.ranks, **options).id
         large = min(2 * slots, recipe.ranks)
         try:

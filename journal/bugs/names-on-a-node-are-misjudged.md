@@ -1,6 +1,6 @@
 # The guard for names in `TMPDIR` and `/dev/shm` misses some needs, and stops a right program
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model), from [the guard's design](../node-local-names.md). Each row has been reproduced.
 
@@ -13,7 +13,7 @@ Status: partly fixed
 
 The first three give the answer of `mpiexec` with one rank on each host, and not that of one host.
 
-**Fix.** A forgotten miss leaves its hash behind, which mends the second row. That costs 8 bytes in each save for each such miss.
+**First fix.** A forgotten miss leaves its hash behind, which mends the second row. That costs 8 bytes in each save for each such miss.
 
 **Why no rule can mend the rest.** In each other row, two programs make the very same calls and need opposite treatment. `mkdir` that tolerates `EEXIST` takes a lock on one host, and makes a cache on each node.
 A miss seeks another block's part, or one's own cache. `O_RDWR | O_CREAT` opens a common map, or a node's scratch file. Any rule that stops the first of a pair stops the second, which is right, and
@@ -21,4 +21,8 @@ A miss seeks another block's part, or one's own cache. `O_RDWR | O_CREAT` opens 
 
 Watching a Python job's `TMPDIR` was tried, and mends the third row. But it stopped a right job whose blocks each keep a SQLite database of one name there, as the manual allows. So it was not kept.
 
-**Test.** `tests/directory/test_node_names.py`. What is left: `tests/known_issues/test_node_names.py`.
+**Rule.** The guard is deleted, which ends the false stop; see [A job changes only what it owns](../a-job-changes-only-what-it-owns.md). Each rank is a node of its own, as [the manual](../../docs/data.md#names-on-a-node) says. So the first three rows give what `mpiexec` gives with one rank on each host, which the test compares.
+
+**Cost.** A program that expects all its ranks on one host now misses the others' files there, as it does under `mpiexec` on several, where the guard stopped some by name.
+
+**Test.** `tests/directory/test_node_names.py`.

@@ -1,6 +1,6 @@
 # A host that is paused within an outside write fails its job, even with a shared folder
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), once, under load. We reproduced it with real directories and a call that is held back, and not on a running cluster.
 
@@ -10,4 +10,8 @@ Status: open
 
 **No fix was built.** The job cannot go on safely while that host may wake. It could wait in place of failing, but an own host can stay paused for any time, and the job would hold its machines meanwhile.
 
-**Test.** `tests/known_issues/test_paused_hosts.py`.
+**Rule.** [A job changes only what it owns](../a-job-changes-only-what-it-owns.md): any other change stops it beforehand, so nothing is left to undo. The code that this bug was in is gone.
+
+**Cost.** Such a job needs `--own`, or else `--unsaved`, with which its owner accepts that those paths are never rolled back.
+
+**Test.** `tests/snapshot/test_fence.py`, and for earlier releases' jobs `tests/directory/test_older_jobs.py`.

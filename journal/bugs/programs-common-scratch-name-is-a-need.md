@@ -1,6 +1,6 @@
 # With no shared folder, a program's ranks cannot use one name for scratch
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), as a lead. Two ranks each wrote one name anew and read it back, with no message in between. The job failed by name, though the manual allows that.
 
@@ -10,4 +10,8 @@ Status: open
 But an independent tester (a model) got silent wrong answers from three programs that had been stopped by name. One read through a descriptor that it had opened before the message. One took turns by marker files outside its directory, and one looked a few times for another's version.
 The first could be mended. The others make the calls of a scratch file, since a program's ranks need no message to take turns.
 
-**Test.** `tests/known_issues/test_private_directories.py`.
+**Rule.** [A job changes only what it owns](../a-job-changes-only-what-it-owns.md): with `--folders each`, which such a job now needs in order to write at all, every rank has its own file of that name.
+
+**Cost.** That option.
+
+**Test.** `tests/directory/test_folders.py` and `tests/cli/test_file_rules.py`.

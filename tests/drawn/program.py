@@ -273,9 +273,8 @@ def set_time():
 
 @act("links")
 def hard_link():
-    """Not elsewhere in a whole job, which a rollback would then stop by name."""
     old, new = two_paths()
-    return ("elsewhere" in said and "mpi" in allowed) or os.link(old, new, follow_symlinks=False)
+    return os.link(old, new, follow_symlinks=False)
 
 
 @act("links")

@@ -98,7 +98,7 @@ async def _disturb(run, elsewhere, chance, summary):
 async def _compare_jobs(script, arguments, seed):
     with tempfile.TemporaryDirectory() as scratch:
         top, summaries = Path(scratch), [Summary()]
-        for name in "code", "tmp", "expected", "found":
+        for name in "code", "tmp":
             (top / name).mkdir()
         os.dup2(os.open(top / "log", os.O_WRONLY | os.O_CREAT), 2)
         command = [sys.executable, Path(shutil.copy(script, top / "code")).name, *arguments]
@@ -108,26 +108,24 @@ async def _compare_jobs(script, arguments, seed):
             if summary.moves and summary.rollbacks:
                 (top / "gate").touch()
 
-        os.environ.update(TMPDIR=f"{top}/tmp", DRAWN_OUT=f"{top}/expected", DRAWN_GATE=scratch, DRAWN_PACE_S="0")
+        os.environ.update(TMPDIR=f"{top}/tmp", DRAWN_OUT="far", DRAWN_GATE=scratch, DRAWN_PACE_S="0")
         expected = under_mpiexec(command, RANKS, top / "code")
         assert expected.status == 0, expected.printed
-        os.environ.update(DRAWN_OUT=f"{top}/found", DRAWN_GATE=f"{top}/gate", DRAWN_PACE_S="0.005")
+        os.environ.update(DRAWN_GATE=f"{top}/gate", DRAWN_PACE_S="0.005")
         try:
             found, summary = run(program_spec(command, RANKS), top / "code", Disturbance(0.1, seed=seed), on_progress)
         except JobError as error:
             return Verdict([f"the job failed: {error}\n{(top / 'log').read_text()[-1500:]}"], summaries[-1])
-        wanted, got = _facts(expected, top / "expected"), _facts(found, top / "found")
+        wanted, got = _facts(expected), _facts(found)
         keys = (key for key in wanted | got if wanted.get(key) != got.get(key))
         return Verdict([_difference(key, wanted.get(key, b""), got.get(key, b"")) for key in keys], summary)
 
 
-def _facts(outcome, elsewhere):
-    outside = (path for path in elsewhere.rglob("*") if not path.is_symlink() and path.is_file())
+def _facts(outcome):
     return {
         "status": str(outcome.status).encode(),
         **{f"output {source}": text for source, text in outcome.printed.items()},
         **{f"file {name}": contents for name, contents in outcome.files.items()},
-        **{f"file elsewhere {path.relative_to(elsewhere)}": path.read_bytes() for path in outside},
     }
 
 

@@ -5,8 +5,7 @@ from tests.drawn.rig import HOSTS, judge
 
 @pytest.mark.parametrize(("seed", "host"), [(0, "root"), (2, "user_in_docker")])
 def test_a_drawn_program_gives_what_it_gives_under_mpiexec(seed, host):
-    # A kill in the middle of a write elsewhere may rightly stop the job by name, if the old worker is slow to end.
-    differences, summary = judge(seed, host, 120, without=["elsewhere"], whole=True)
+    differences, summary = judge(seed, host, 120, whole=True)
     assert not differences
     assert summary.moves and summary.rollbacks
 

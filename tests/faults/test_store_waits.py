@@ -13,7 +13,7 @@ STALL_S = 6
 
 
 class NeedsTheStore(ebbtide.Job):
-    """Once `gate` exists, one step reads an input, emits too much to keep, or writes outside its directory."""
+    """Once `gate` exists, one step reads an input, or emits too much to keep."""
 
     blocks = 1
 
@@ -28,14 +28,11 @@ class NeedsTheStore(ebbtide.Job):
         if not self.gate.exists():
             return False
         print("at the gate", flush=True)
-        if self.need == "outside file":
-            self.gate.write_text("written")
-            return True
         block.emit(self.table[:].sum() if self.need == "input" else np.ones(5 << 20))
         return True
 
 
-@pytest.mark.parametrize("need", ["input", "output", "outside file"])
+@pytest.mark.parametrize("need", ["input", "output"])
 def test_an_outage_that_outlasts_stall_s_rolls_nothing_back(start_cluster, tmp_path, need):
     cluster, gate = start_cluster(), tmp_path / "gate"
     np.save(tmp_path / "table.npy", np.arange(1 << 18))

@@ -9,7 +9,7 @@ from fnmatch import fnmatchcase
 
 # What a cluster adds to each job's own. CP2K's matrix library and MPICH's launcher use /tmp, whatever TMPDIR says.
 USUAL = ("~/.cache/*", "/tmp/.libxsmm.*", "/tmp/hydra_hwloc_xmlfile_*")
-_MOST_BYTES = 8192  # of one job's, since the order of each of its tasks may carry them
+_MOST_BYTES = 3000  # of one job's, which must fit a request to resume it, and the order of each of its tasks
 
 
 def overlaps(unsaved: str, path: str) -> bool:

@@ -1,9 +1,7 @@
-"""Has Python say what its calls on files are for, where the tracer would have to assume the worst.
+"""Has Python say which of its listings and lookups are an import's, for `snapshot/missed_files.py`.
 
-In private mode, a rank that lists a folder needs every file that other ranks have written there, and one that asks for
-the length of a common log needs all its parts. The job then needs a shared file system. But an import needs only
-modules, `glob` needs only the names that match, `open` has no use for the length that it asks for, and h5py has none
-for the old file that it opens before it writes one anew.
+A job that lists a folder above its directory may have missed any of the user's files there. An import needs only the
+module that it seeks.
 
 `site/sitecustomize.py` runs this file in every Python that a rank starts. So it imports little and nothing of Ebbtide,
 and must work in Python 3.7.
@@ -20,27 +18,20 @@ from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLo
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Callable, Iterator
+    from collections.abc import Callable
     from typing import Any
 
 IMPORT_FLAG = os.O_APPEND  # it means nothing for a folder, and the tracer sees it among the descriptor's flags
-# A lookup of this name, followed by a pattern, says that the next listing of its folder is only for the matches.
-PATTERN_MARK = ".ebbtide-matching-"
-# The same before a file's name says that HDF5 writes the file anew. It opens any old one first, and locks the new one.
-HDF5_MARK = ".ebbtide-hdf5-"
-# Before a module's name it says that an import seeks the module in that folder, which Python may have listed long ago.
+# A lookup of this and a module's name says that an import seeks it in that folder, which it may have listed long ago.
 MODULE_MARK = ".ebbtide-module-"
-# And this, that no folder has had it, so that any folder of that name would have served as a namespace package.
-NAMESPACE_MARK = ".ebbtide-namespace-"
-MARKS = PATTERN_MARK, HDF5_MARK, MODULE_MARK, NAMESPACE_MARK
-_LONGEST_NAME_BYTES = 255
 
 
-def declare_intentions(on_open_to_write: Callable[[Any], None] = lambda stream: None) -> None:
-    builtins.open = io.open = functools.update_wrapper(_Open(on_open_to_write), io.open, updated=())
+def declare_intentions(on_open_to_write: Callable[[Any], None] | None = None) -> None:
+    if on_open_to_write:
+        builtins.open = io.open = functools.update_wrapper(_Open(on_open_to_write), io.open, updated=())
     # Only the importer gets another `listdir`, since `pickle` looks for that of `os` in `posix`.
     vars(sys.modules[FileFinder.__module__])["_os"] = _OsWith(_marked_listing)
-    _change_importer(FileFinder, PathFinder)
+    _change_importer(FileFinder)
     for name in _CHANGES.keys() & sys.modules.keys():
         _CHANGES[name](sys.modules[name])
     if _CHANGES.keys() - sys.modules.keys():
@@ -56,30 +47,13 @@ class _Open:
         self._on_open_to_write = on_open_to_write
 
     def __call__(self, file: Any, mode: str = "r", *args: Any, **options: Any) -> Any:
-        if "r" in mode and "+" not in mode:
-            return self.__wrapped__(file, mode, *args, **options)
-        set_opening = _opening_switch()
-        set_opening(options.get("opener") is None)  # an opener is the job's own code, so its questions count
-        try:
-            stream = self.__wrapped__(file, mode, *args, **options)
-        finally:
-            set_opening(False)
-        self._on_open_to_write(stream)
+        stream = self.__wrapped__(file, mode, *args, **options)
+        if "r" not in mode or "+" in mode:
+            self._on_open_to_write(stream)
         return stream
 
     def __reduce__(self) -> str:
         return "open"
-
-
-@functools.lru_cache(1)
-def _opening_switch() -> Callable[[bool], object]:
-    """See `fabric/c/lengths.c`. Without the switch, opening a common log counts as needing it, which is safe."""
-    try:
-        import ctypes
-
-        return ctypes.pythonapi.ebbtide_opening
-    except (ImportError, AttributeError):
-        return bool
 
 
 class _OsWith:
@@ -93,7 +67,7 @@ class _OsWith:
 
 
 def _possible_modules(path: str) -> list[str]:
-    """`pkgutil` asks about each name that it is given, which for a common log would count as reading it."""
+    """`pkgutil` asks about each name that it is given, which would count as seeking that file."""
     return _marked_listing(path, lambda entry: entry.name.endswith((".py", ".pyc", ".so")) or not entry.is_file())
 
 
@@ -105,79 +79,22 @@ def _marked_listing(path: str = ".", is_wanted: Callable[[os.DirEntry[str]], boo
         os.close(descriptor)
 
 
-def _announced(matches: Iterator[Any], root: Any, whole_pattern: Any) -> Iterator[Any]:
-    """Only a pattern whose wildcards are all in its last name takes exactly one listing, of a known folder."""
-    above, pattern = os.path.split(os.fsdecode(whole_pattern))
-    folder, name = os.path.join(os.fsdecode(root or "."), above), PATTERN_MARK + pattern
-    is_simple = set(pattern) & set("*?[") and not set(above) & set("*?[") and "**" not in pattern
-    # The slash at the end tells `snapshot/missed_files.py` that a listing is wanted, even if the folder is missing.
-    if is_simple and len(os.fsencode(name)) <= _LONGEST_NAME_BYTES and os.path.isdir(os.path.join(folder, "")):
-        os.path.lexists(os.path.join(folder, name))
-    yield from matches
-
-
-def _change_importer(file_finder: Any, path_finder: Any) -> None:
-    in_folder, on_path = file_finder.find_spec, path_finder.find_spec.__func__
+def _change_importer(file_finder: Any) -> None:
+    in_folder = file_finder.find_spec
     library = os.path.dirname(functools.__file__)
 
-    def announce(mark: str, folder: object, module: str) -> None:
+    def announce(folder: object, module: str) -> None:
         if isinstance(folder, str) and not folder.startswith(library) and "/site-packages" not in folder:
-            os.path.lexists(os.path.join(folder, mark + module.rpartition(".")[2]))
+            os.path.lexists(os.path.join(folder, MODULE_MARK + module.rpartition(".")[2]))
 
     def find_in_folder(self: Any, fullname: str, target: Any = None) -> Any:
-        announce(MODULE_MARK, self.path, fullname)
+        announce(self.path, fullname)
         return in_folder(self, fullname, target)
 
-    def find_on_path(cls: Any, fullname: str, path: Any = None, target: Any = None) -> Any:
-        spec = on_path(cls, fullname, path, target)
-        if not (spec and spec.origin):
-            for folder in sys.path if path is None else path:
-                announce(NAMESPACE_MARK, folder, fullname)
-        return spec
-
-    file_finder.find_spec, path_finder.find_spec = find_in_folder, classmethod(find_on_path)
-
-
-def _change_glob(glob: Any) -> None:
-    plain = glob.iglob
-
-    @functools.wraps(plain)
-    def iglob(pathname: Any, **options: Any) -> Any:
-        matches = plain(pathname, **options)
-        return _announced(matches, options.get("root_dir"), pathname) if options.get("dir_fd") is None else matches
-
-    glob.iglob = iglob
-
-
-def _change_pathlib(pathlib: Any) -> None:
-    plain = pathlib.Path.glob
-
-    @functools.wraps(plain)
-    def glob(self: Any, pattern: Any, **options: Any) -> Any:
-        # From Python 3.13 on, the call itself makes the listing, so it must wait for the announcement.
-        matches = (match for folder in [self] for match in plain(folder, pattern))
-        return plain(self, pattern, **options) if options else _announced(matches, self, pattern)
-
-    pathlib.Path.glob = glob
-
-
-def _change_h5py(files: Any) -> None:
-    plain = files.make_fid
-
-    @functools.wraps(plain)
-    def make_fid(name: Any, mode: str, userblock_size: Any, fapl: Any, *args: Any, **options: Any) -> Any:
-        if mode == "w" and fapl.get_driver() == files.h5fd.SEC2:  # with MPI's driver, ranks do write one file
-            folder, last = os.path.split(os.fsdecode(name))
-            os.path.lexists(os.path.join(folder, HDF5_MARK + last))
-        return plain(name, mode, userblock_size, fapl, *args, **options)
-
-    files.make_fid = make_fid
+    file_finder.find_spec = find_in_folder
 
 
 _CHANGES: dict[str, Callable[[Any], None]] = {
-    "glob": _change_glob,
-    "pathlib": _change_pathlib,
-    "h5py._hl.files": _change_h5py,
     "importlib.metadata": lambda module: setattr(module, "os", _OsWith(_marked_listing)),
     "pkgutil": lambda module: setattr(module, "os", _OsWith(_possible_modules)),
 }
@@ -188,7 +105,7 @@ class _ChangingFinder:
 
     def find_spec(self, name: str, path: Any = None, target: Any = None) -> ModuleSpec | None:
         spec = PathFinder.find_spec(name, path) if name in _CHANGES else None
-        home = "" if name.startswith("h5py.") else os.path.join(os.path.dirname(functools.__file__), *name.split("."))
+        home = os.path.join(os.path.dirname(functools.__file__), *name.split("."))
         if not (spec and spec.origin and spec.origin.startswith(home) and type(spec.loader) is SourceFileLoader):
             return None
         spec.loader = _ChangingLoader(name, spec.origin)

@@ -1,4 +1,4 @@
-"""A rollback stops a job that has stored into a map outside its directory. Its advice leads to the right answer."""
+"""A store into a map that finds the disk full stops the job by name, and a resume gives the right answer."""
 
 import sys
 
@@ -9,7 +9,7 @@ PATIENCE_S = 120
 SIZE = 1 << 20
 PROGRAM = f"""
 import mmap, os, socket, sys, time
-file = open(sys.argv[1], "r+b")
+(file := open(sys.argv[1], "w+b")).truncate({SIZE})
 counts = mmap.mmap(file.fileno(), 0)
 counts[0] += 1
 print("ready", flush=True)
@@ -25,15 +25,14 @@ for at in range({SIZE}):
 def test_a_full_disk_under_a_map_costs_no_saved_work(start_cluster, tmp_path):
     disk, gate = SmallDisk(tmp_path / "disk", 8), tmp_path / "gate"
     (case := tmp_path / "case").mkdir()
-    with (counts := disk.folder / "counts").open("wb") as file:
-        file.truncate(SIZE)
-    with start_cluster(tuning={"save_every_s": 1}).client() as client:
-        job = client.run([sys.executable, "-c", PROGRAM, str(counts), str(gate)], 1, directory=case).id
+    with start_cluster(tuning={"save_every_s": 1}, stores={"shared": str(disk.folder)}).client() as client:
+        job = client.run([sys.executable, "-c", PROGRAM, "counts", str(gate)], 1, directory=case).id
         eventually(lambda: any(line.text == "ready\n" for line in client.logs(job, saved=True)), PATIENCE_S)
         disk.fill()
         gate.touch()
-        assert "counts is full" in client.wait(job, PATIENCE_S).error
+        assert " is full" in client.wait(job, PATIENCE_S).error
         disk.clear()
         client.resume(job)
-        follow_the_advice(client, job, counts)
-    assert counts.read_bytes() == b"\2" + b"\1" * (SIZE - 1)
+        assert (status := client.wait(job, PATIENCE_S)).state == "completed", status.error
+        client.save_files(job, tmp_path / "fetched")
+    assert (tmp_path / "fetched/counts").read_bytes() == b"\2" + b"\1" * (SIZE - 1)
