@@ -1,5 +1,7 @@
 """The shipped conjugate gradients, on a real cluster whose hosts would compute differently if left to themselves."""
 
+import sys
+
 import pytest
 
 from tests.arithmetic.test_fingerprint import FORCED
@@ -143,3 +145,26 @@ def test_a_job_goes_back_if_it_first_imports_a_library_that_was_installed_under_
     (installed / "pyfftw-2.0.dist-info" / "METADATA").write_text("Name: pyfftw\nVersion: 2.0\n")
     site.digest(job)
     assert site.client.job(job).rollbacks == 1
+
+
+def test_installing_a_library_strands_only_the_programs_in_which_python_has_run(site, tmp_path):
+    client, before = site.client, site.host("before")
+    site.brake.touch()
+    waits = f"while [ -e {site.brake} ]; do sleep 0.1; done"
+    scripts = waits, f"{sys.executable} -c pass; {waits}"
+    plain, user = jobs = [client.run(["sh", "-c", script], 1, directory=tmp_path / "job").id for script in scripts]
+    for job in jobs:
+        eventually(lambda job=job: (client.job(job).saved or 0) > 3)
+        client.suspend(job)
+        eventually(lambda job=job: client.job(job).state == "suspended")
+
+    before.terminate()
+    (installed := tmp_path / "installed" / "pyfftw-9.9.dist-info").mkdir(parents=True)
+    (installed / "METADATA").write_text("Name: pyfftw\nVersion: 9.9\n")
+    eventually(lambda: all(machine.state != "up" for machine in client.machines()))
+    site.host("after", {"PYTHONPATH": str(installed.parent)})
+    for job in jobs:
+        client.resume(job)
+    site.brake.unlink()
+    assert client.wait(plain, 90).state == "completed"
+    assert "pyfftw is 9.9, not " in site.waits_for_a_match(user)

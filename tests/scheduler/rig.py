@@ -11,6 +11,7 @@ from typing import Any, ClassVar
 
 import msgspec
 
+from ebbtide.arithmetic.fingerprint import without
 from ebbtide.autoscale.policy import Sharing
 from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.cloud import VirtualCloud
@@ -235,7 +236,8 @@ class Pool:
         assert grant.size <= max(job.wants, job.size)
         assert grant.size >= min(job.wants, job.size) or "preempted" in grant.reason, f"{job.name}'s size was cut"
         assert {self.arithmetic[machine] for machine in [*grant.workers, grant.coordinator]} == {grant.arithmetic}
-        assert job.arithmetic in ("", grant.arithmetic), "a job was moved to another arithmetic"
+        own, new = (without(each, job.extra.get("unused_libraries", ())) for each in (job.arithmetic, grant.arithmetic))
+        assert own in ("", new), "a job was moved to another arithmetic"
         job.arithmetic = grant.arithmetic
         kept, had = job.held, job.cores
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]

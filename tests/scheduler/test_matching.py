@@ -145,3 +145,14 @@ def test_jobs_grow_shrink_and_recover_in_a_cloud_that_delivers_either_kind(seed)
     pool.until(lambda: all(job.size == job.wants for job in jobs), 1500)
     pool.run(400)
     assert up(pool) <= sum(job.wants for job in jobs) / SLOTS + 2
+
+
+@pytest.mark.parametrize(("unused", "may_leave"), [(["numba"], True), (["scipy"], False), ([], False)])
+def test_a_running_job_leaves_for_machines_that_differ_only_in_a_library_that_it_does_not_use(unused, may_leave):
+    pool = Pool()
+    pool.delivers = lambda: OLD
+    job = pool.start("job", 2, unused_libraries=unused)
+    pool.delivers = lambda: f"{OLD}; numba: 0.68"
+    pool.preempt(first := job.coordinator)
+    pool.run(110)
+    assert (first not in job.machines and job.size == 2) == may_leave

@@ -146,8 +146,10 @@ class _MixedPass:
         own, unused = demand.arithmetic, demand.unused_libraries
         if own and not unused:
             return own
-        if demand.stage is Stage.RUNNING:
-            used = [self._ledger.machines[m].arithmetic for m in demand.members if m in self._ledger.machines]
+        staying = [machine for machine in demand.members if machine in self._up]
+        if demand.stage is Stage.RUNNING and (staying or not own):
+            known = self._ledger.machines
+            used = [known[m].arithmetic for m in (staying if own else demand.members) if m in known]
             # A library that the job uses may have been upgraded under it.
             alike = (kind for kind in used if not own or without(kind, unused) == without(own, unused))
             return next(alike, own if used else "")

@@ -90,7 +90,7 @@ class Demand(Struct):
     barred: Sequence[str] = ()  # the suspects that are so probably broken that the job would rather wait for others
     may_be_at_fault: bool = False  # its processes crash or are killed, so another machine may be no better
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
-    unused_libraries: Sequence[str] = ()  # it has no workers, and may start on machines that differ only in these
+    unused_libraries: Sequence[str] = ()  # it may go to machines that differ from its own only in these
     fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
     size_before_pin: int = 0  # if `size` has yet to be granted: what it starts with where that does not fit the quota
     granted_pin: int = 0  # the last size that a person asked for, and was granted

@@ -35,6 +35,7 @@ def answer(tree: Tree, task: Task, registers: Registers) -> bool:
     link = f"/proc/{task.tid}/fd/{descriptor}"
     path, stand_in = tree.view.from_kernel(os.readlink(link)), tree.setup.stand_in
     is_passage = wall_calls.to_list(tree, path)
+    tree.lacks_python &= not path.endswith(("/site-packages", "/dist-packages"))
     is_own = (other := stand_in and stand_in.listed_too(path)) or tree.view.mount_of(path) or is_passage
     if not (is_own or tree.view.is_watched(path)):
         return False

@@ -77,7 +77,8 @@ def demand(job: Job, now: float) -> Demand | None:
     has_published = record.saved is not None and (record.kept_output or not record.set_aside)
     if job.has_tasks or job.work.newest or has_published:  # otherwise any machine will do
         demand.arithmetic = record.arithmetic
-    if stage is not Stage.RUNNING:  # its workers must all be alike, since they may import a library at any time
+    # A running Python job's workers must all be alike, since they may import a library at any time.
+    if stage is not Stage.RUNNING or job.spec.program:
         demand.unused_libraries = job.work.unused_libraries
     awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint
     awaits_store |= job.context.store.differs and not job.has_tasks
