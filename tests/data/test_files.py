@@ -10,7 +10,7 @@ from msgspec import structs
 from ebbtide.client import ClientError
 from ebbtide.client import objects as relay
 from ebbtide.client.errors import DamagedDataError
-from ebbtide.client.saved import SavedData
+from ebbtide.client.sync.older import OlderFiles
 from ebbtide.cluster import up
 from ebbtide.store.chunks import Span
 from ebbtide.store.legacy.files import StoredFiles, Version, with_distinct_names
@@ -73,9 +73,8 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
         client.save_files(job, tmp_path / "again")
     assert (len(caught.value.intact), large.read_text()) == (9, "older")
 
-    monkeypatch.setattr(SavedData, "_stored_files", lambda _: StoredFiles([stored("../x", 0)], []))
     with pytest.raises(ClientError, match="outside"):
-        client.save_files(job, got)
+        OlderFiles(None, StoredFiles([stored("../x", 0)], []))
     client.delete(job)
     eventually(lambda: not any(path.is_file() for path in found_under(store, "*") if f"/jobs/{job}." in str(path)))
 
