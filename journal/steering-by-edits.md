@@ -36,6 +36,10 @@ iterations that had run before it existed, and a crash would change the answer. 
 records the iteration at which the edit came, in case the crash is first. A program's rounds are wall time, so its recorded round means nothing in the next
 attempt. A faster repeat would read a placeholder before the round that supplies it, and fail for ever. So programs take all edits at the restore.
 
+That leaves an oddity, which the manual states. After a rollback a program gets the edit earlier in its run, by as much work as was lost, so a `stopAt writeNow`
+stops it that much sooner. We considered waiting until the ranks have again sent as many messages as they had. That is a guess: a serial program sends none, a
+program that races may never reach the count, and a boundary that comes a second late is too late for a placeholder.
+
 ## Replacing a file
 
 A rename, not a write in place. The file may be a script that `sh` is reading, a mapped library, a hard link that ranks have borrowed, or a placeholder.
@@ -44,10 +48,31 @@ OpenFOAM's `fileMonitor` counts a file as modified only if its time has risen by
 time, or even the present time, can be ignored: by a second edit soon after the first, or on a host whose clock is behind. The new time is at least 11 s
 after the old one. The price is a time that may lie some seconds ahead.
 
-The worker follows links itself, and never out of the tree, since the job has made them and the worker may have more rights than the job.
+The worker follows links itself, and never out of the tree, since the job has made them and the worker may have more rights than the job. At first it then used plain
+paths, since no rank runs. But a save of states alone freezes no rank, so one of its threads could swap a folder for a link. Each file and folder is
+therefore finished outside the tree, and renamed into a folder that was opened without following links.
 
 ## An edit that cannot be taken
 
 The controller cannot know that a name is a folder in the job's tree. Skipping such an edit with a line in the log would let the job compute
 without it, and under `--folders each` some trees might have half of it. Failing at each try would strand the job. So the job fails once, by name, and the
 record marks the edit as dropped. The failure also undoes the part that was applied, so there is no code for all-or-nothing.
+
+## Measured
+
+Two ranks on three cores of a very busy host, with a folder store. Each figure is the worst of three runs, and the job's checksum of the files was right. A program's
+round lasts a second, and the next is announced already, so an edit waits for up to two.
+
+| Edit | `put` returns | Then taken, `one` / `each` | Ranks stand still, `one` / `each` |
+| --- | --- | --- | --- |
+| One file of 4 KiB | 0.06 s | 2.0 / 2.0 s | 0.01 / 0.05 s |
+| 1,000 files of 4 KiB | 0.29 s | 3.5 / 4.4 s | 2.1 / 2.5 s |
+| One file of 256 MiB | 0.59 s | 2.1 / 2.5 s | 0.6 / 0.6 s |
+
+The contents are fetched during the hold. Fetching them ahead would shorten it for large files, but needs a second step in the protocol and room for drafts on each worker.
+
+OpenFOAM 2412's `icoFoam` on two ranks took a new `deltaT` 2.2 s after the command was typed, lost a worker before its next save, took the edit again, and then
+ended on `stopAt writeNow`. Its log showed both re-readings, and the sync kept no file aside.
+
+**Not measured: a network file system.** The test host's kernel has neither NFS nor loadable modules. So the undo journal's cost there is still unknown, and so is
+whether opening each edited folder is enough to make other hosts see the new file at once.
