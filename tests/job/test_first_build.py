@@ -14,6 +14,8 @@ from ebbtide.client.submission import JobConfig, as_target, load_job_config, pre
 from ebbtide.job.loading import whole_folder
 from ebbtide.job.loading.project import find_project
 from ebbtide.local import first_build
+from ebbtide.snapshot.host import Host
+from ebbtide.snapshot.setup import Mode
 from tests.job.test_projects import JOB, VALUE
 from tests.job.test_shipping import write
 
@@ -80,7 +82,7 @@ def test_no_change_that_the_build_makes_reaches_the_users_files(tmp_path, projec
 def test_a_build_that_would_change_a_file_elsewhere_is_stopped_unless_that_is_unsaved(tmp_path, project, change):
     write(tmp_path, {"log": "kept", "project/job.py": JOB.format(f"{IMPORTS}path = '{tmp_path}/log'; {change}")})
     before = contents(tmp_path)
-    with pytest.raises(JobError, match=f"would change {tmp_path}/log.*--unsaved"):
+    with pytest.raises(JobError, match=f"(?s)would change {tmp_path}/log.*--unsaved"):
         build()
     assert contents(tmp_path) == before
     build(unsaved=[str(tmp_path)])
@@ -255,3 +257,26 @@ def test_a_block_that_opens_a_key_which_nobody_has_named_is_stopped(project, sha
 def test_a_hidden_file_is_no_secret_for_a_number_or_a_switch(project):
     write(project, {"job.py": JOB.format(""), "store/.zattrs": '{"low_pass": 0.3, "n_pass": 2, "use_key": true}'})
     assert project / "store/.zattrs" in build()[0].files
+
+
+def test_a_job_from_another_folder_finds_the_files_of_the_job_that_it_starts_from(tmp_path, shared_cluster):
+    paths = ["mine", "../above", f"{tmp_path}/results/owned"]
+    step = f"def step(self, block, state): return [open(path, 'w').write('old') for path in {paths}] != []"
+    first = JOB.format(VALUE).replace("def step(self, block, state): return True", step)
+    second = JOB.format(f"def value(): return [open(path).read() for path in {paths}]")
+    write(tmp_path, {"a/b/c/job.py": first, "d/job.py": second, "results/notes": ""})
+    options = {"include": [f"{tmp_path}/results"]}
+    with shared_cluster.client() as client:
+        source = client.wait(client.submit(f"{tmp_path}/a/b/c/job.py:Solver", **options).id, 120)
+        job = client.wait(client.submit(f"{tmp_path}/d/job.py:Solver", from_job=source.id, **options).id, 120)
+        assert (job.error or client.result(job.id)) == ["old"] * 3
+
+
+def test_on_a_host_that_allows_no_tracing_the_build_still_changes_only_its_copy(tmp_path, project, monkeypatch):
+    top = "for path in 'log', 'link': open(path, 'w').close()\nassert ebbtide.Input('a.bin')[0] == 97"
+    write(project, {"log": "kept", "a.bin": "a", "../far": "kept", "job.py": JOB.format(top)})
+    (project / "link").symlink_to(tmp_path / "far")
+    monkeypatch.setattr(first_build, "this_host", lambda: Host(Mode.UNTRACED, "", ""))
+    monkeypatch.setattr(first_build.fresh, "call", lambda function, folder: function())
+    assert len(build()[1].inputs) == 1
+    assert (project / "log").read_text() == (tmp_path / "far").read_text() == "kept"
