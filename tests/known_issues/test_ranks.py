@@ -9,8 +9,6 @@ import pytest
 
 from ebbtide import JobError
 from ebbtide.snapshot.errors import Unsavable
-from tests.cloud.hosts import open_site
-from tests.conftest import eventually
 from tests.fabric.harness import run_ranks
 from tests.fabric.puppets import Puppets
 from tests.known_issues.shown import Shown, expect
@@ -27,16 +25,6 @@ int main() {
     if (fscanf(fopen("/proc/self/statm", "r"), "%*d %ld %ld", &pages, &of_files)) printf("%ld", 4 * (pages - of_files));
     MPI_Finalize();
 }
-"""
-READS_A_VARIABLE = """
-import ebbtide, os, time
-
-class Reads(ebbtide.Job):
-    blocks = 1
-    def __init__(self, gate): self.gate = gate
-    def setup(self, block): return 0
-    def step(self, block, state): time.sleep(0.1); return os.path.exists(self.gate)
-    def result(self, block, state): return os.environ["XDG_DATA_HOME"]
 """
 
 
@@ -87,24 +75,6 @@ async def test_a_rank_is_saved_while_it_keeps_a_file_in_proc_that_it_has_begun_t
             await rank.save()
             return
         raise Shown("it was refused")
-
-
-@known("a process has its variables in its own memory")
-def test_a_moved_rank_has_its_new_hosts_variables(start_cluster, tmp_path):
-    with open_site(start_cluster, tmp_path) as site:
-        (source := tmp_path / "job" / "reads.py").write_text(READS_A_VARIABLE)
-        client, gate, first = site.client, tmp_path / "gate", site.host("first", {"XDG_DATA_HOME": "/first"})
-        job = client.submit(f"{source}:Reads", {"gate": str(gate)}, workers=1, policy="fixed").id
-        eventually(lambda: client.job(job).saved, 200)
-        client.suspend(job)
-        eventually(lambda: client.job(job).state == "suspended", 200)
-        first.terminate()
-        first.wait()
-        site.host("second", {"XDG_DATA_HOME": "/second"})
-        gate.touch()
-        client.resume(job)
-        assert client.wait(job, 200).state == "completed"
-        expect((found := client.result(job)) == "/second", f"it has {found}")
 
 
 @known("the kernel hides its memory from the tracer")

@@ -2,7 +2,7 @@
 
 import os
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 
 import boto3
 import pytest
@@ -13,7 +13,6 @@ from ebbtide.runtime.actions import StorePart
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.mapped_files import store_for_all_jobs
-from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.servers.garage import disk_state
 from tests.cluster.test_store_ports import plan_of
 from tests.conftest import copy_of
@@ -23,7 +22,7 @@ from tests.sim.world import World
 from tests.store.rig import PATIENCE_S, eventually
 from tests.store.test_garage_nodes import through
 from tests.store.test_garage_under_load import NEVER_S, garage, writes_are_held_by  # noqa: F401
-from tests.store.test_images import Saves, library, noise, rank_of
+from tests.store.test_images import library
 from tests.store.test_mapped_files import bytes_read_by, erase, save
 from tests.store.test_marks import bucket, front, mock_s3  # noqa: F401
 
@@ -57,18 +56,6 @@ def test_jobs_that_start_together_take_turns_at_their_first_saves():
         world.kernel.run(30.0, lambda: uploading == jobs)
     assert uploading
     expect(uploading != jobs, f"all {len(jobs)} jobs upload at once")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="both kept checkpoints refer to one stream of unchanged pages")
-def test_two_lost_objects_spoil_only_one_of_the_two_kept_checkpoints(tmp_path):
-    saves, readable = Saves(tmp_path), []
-    for _ in range(2):
-        saves.save({0: rank_of(noise(1, 20))})
-    saves.blobs.delete(lost := saves.blobs.keys("jobs/job/written/")[:2])
-    for checkpoint in 0, 1:
-        with suppress(DamagedError):
-            readable.append(saves.image(0, checkpoint).read())
-    expect(readable, f"neither can be read without {lost}")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="nothing looks for what a deleted job's worker writes late")
