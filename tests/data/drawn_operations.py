@@ -162,8 +162,7 @@ class Drawn(ebbtide.Job):
 
     def __init__(self, until):
         self.until, self.players = until, players_of(MPI.COMM_WORLD.Get_rank())
-        if not os.path.exists("not-shipped"):  # as it is in the trial build of `submit`
-            play(self.players, "constructor")
+        play(self.players, "constructor")
 
     def setup(self, block):
         play(self.players, "setup")

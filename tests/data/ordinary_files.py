@@ -399,8 +399,7 @@ class Ordinary(ebbtide.Job):
 
     def __init__(self, until, rank=None):
         rank = MPI.COMM_WORLD.Get_rank() if rank is None else rank
-        chosen = [] if os.path.exists("not-shipped") else CHOSEN  # as it is in the trial build of `submit`
-        self.until, self.habits = until, {f"{name}-{rank}": kinds()[name](rank) for name in chosen}
+        self.until, self.habits = until, {f"{name}-{rank}": kinds()[name](rank) for name in CHOSEN}
 
     def setup(self, block):
         return {name: [habit.start()] for name, habit in self.habits.items()}

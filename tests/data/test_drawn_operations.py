@@ -26,7 +26,7 @@ def write_job(folder, seed):
         (path := folder / f"local-{rank}-{number}" / name).parent.mkdir(parents=True, exist_ok=True)
         path.write_text(f"shipped {name}\n")
     source = Path(drawn_operations.__file__).read_text()
-    (folder / "drawn.py").write_text(source.replace("# SEED is set here.", f"SEED = {seed}\nBUNDLE = ['local-*']"))
+    (folder / "drawn.py").write_text(source.replace("# SEED is set here.", f"SEED = {seed}"))
 
 
 def play_plainly(folder, steps):
@@ -45,7 +45,6 @@ def differences(client, folder, seed):
     write_job(folder / "shipped", seed)
     for copy in ("job", "plain"):
         shutil.copytree(folder / "shipped", folder / copy)
-    (folder / "job" / "not-shipped").mkdir()  # a file that the build seeks is shipped
     events = random.Random(seed).sample([4, 1, 3, 2, 4, 1, SUSPEND, KILL], 6)
     with contextlib.chdir(folder / "job"):
         job = client.submit("drawn.py:Drawn", {"until": str(folder / "until")}, workers=2, policy="fixed").id

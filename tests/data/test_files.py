@@ -41,7 +41,7 @@ def test_files_are_named_fetched_counted_and_deleted(cluster, client, tmp_path, 
     shutil.copy(writers.__file__, tmp_path)
     for name in ("changed.txt", "untouched.txt"):
         (tmp_path / name).write_text("shipped")
-    done = command("submit", "writers.py:AtTheEnd", "-n", 2, "--include", "*.txt", "--wait", "--parsable")
+    done = command("submit", "writers.py:AtTheEnd", "-n", 2, "--folders", "each", "--wait", "--parsable")
     job, got = done.stdout.strip(), tmp_path / "got"
     assert "same.txt" in done.stderr and f"result {job} --files" in done.stderr
     assert "same.txt" in command("result", job).stderr

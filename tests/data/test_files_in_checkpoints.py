@@ -35,7 +35,9 @@ def check_books(client, job, folder, iterations, ended):
 
 def test_files_are_exact_through_crashes_moves_and_a_cancellation(saving_often, tmp_path):
     _, client = saving_often
-    job = client.submit(writers.Bookkeeper, {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
+    job = client.submit(
+        writers.Bookkeeper, {"until": str(tmp_path / "until")}, folders="one", workers=2, policy="fixed"
+    ).id
     for size in (4, 1, 3):
         save_again(client, job)
         kill_a_worker(client, job)
@@ -55,7 +57,9 @@ def test_files_are_exact_through_crashes_moves_and_a_cancellation(saving_often, 
 
 def test_leavers_lose_no_file_though_nothing_has_been_saved(start_cluster, tmp_path):
     with start_cluster(tuning={"save_every_s": 3600}).client() as client:
-        job = client.submit(writers.Bookkeeper, {"until": str(tmp_path / "until")}, workers=4, policy="fixed").id
+        job = client.submit(
+            writers.Bookkeeper, {"until": str(tmp_path / "until")}, folders="one", workers=4, policy="fixed"
+        ).id
         eventually(lambda: client.job(job).iteration > 5)
         assert client.wait_scaled(job, client.scale(job, 1).key, 100).state == "granted"
         (tmp_path / "until").touch()

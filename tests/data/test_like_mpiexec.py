@@ -53,7 +53,6 @@ APART = {
         "ShortensAList:a",
         "ShortensAList",
         "WritesEarly",
-        "TakesTheLead",
     ],
     "full paths": [
         *(f"ConsumesByFullPath:{how}" for how in ("", "a program looks")),
@@ -93,7 +92,7 @@ JOINED = {
     "files of one name": [
         *(f"OneMap:{how}" for how in ("emptied", "filled", "one writer")),
         *("OneWritesTheDatabase", "CopiesTheBest:copy2", "CopiesTheBest:move", "OneRemoves", "PutsBack"),
-        *("RemakesByFullPath:another block", "MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog"),
+        *("RemakesByFullPath:another block", "MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog", "TakesTheLead"),
     ],
     "logs and HDF5": ["ReadsTheLogOfAll", "ProgramReadsTheLogOfAll", "OwnPartOfOneFile", "SearchesTheHdf5OfAll"],
     "large files": ["LargeOutput"],

@@ -22,7 +22,7 @@ def write_job(folder, chosen):
 
 
 def differences(client, folder, chosen, events):
-    (write_job(folder / "job", chosen) / "not-shipped").mkdir()  # a file that the build seeks is shipped
+    write_job(folder / "job", chosen)
     with contextlib.chdir(folder / "job" / "code"):
         job = client.submit("drawn.py:Ordinary", {"until": str(folder / "until")}, workers=2, policy="fixed").id
         status = complete(client, job, folder / "until", events)

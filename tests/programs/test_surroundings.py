@@ -1,7 +1,6 @@
 """What a program finds round it, beside its files and variables: a temporary folder, a stack and a umask."""
 
 import os
-import re
 import resource
 import sys
 
@@ -9,7 +8,6 @@ import pytest
 from msgspec import structs
 
 from ebbtide.client.program import plan_program
-from tests.data.rig import cluster_for
 from tests.launcher.rig import OFTEN, program_spec, run, touching
 from tests.launcher.test_hosts import AS_A_USER, DOCKER, Host
 
@@ -48,16 +46,6 @@ def test_each_rank_has_a_temporary_folder_that_the_others_can_reach(tmp_path, de
     spec = program_spec([sys.executable, "-c", PASSES_A_TEMPORARY_NAME, str(stop := tmp_path / "stop")], 2)
     outcome = Host(True, denied, AS_A_USER).run(run_disturbed, spec, case, stop)
     assert outcome == (0, None, {(0, 1): b"0\n", (1, 1): b"1\n"}, {})
-
-
-def test_with_no_shared_file_system_the_job_stops_and_names_the_other_ranks_folder(tmp_path):
-    (case := tmp_path / "case").mkdir()
-    script = "touch $TMPDIR/part; cat $TMPDIR/../0/part || echo unnoticed"
-    with cluster_for("private", tmp_path / "cluster") as cluster, cluster.client() as client:
-        apart = client.run(["sh", "-c", "touch $TMPDIR/part; ls $TMPDIR"], 2, directory=str(case))
-        status = client.wait(client.run(["sh", "-c", script], 2, directory=str(case)).id, 120)
-        assert status.state == "failed" and re.search("rank 1 needs .*tmpdir/0.*no shared file system", status.error)
-        assert client.wait(apart.id, 120).state == "completed"
 
 
 def test_a_script_with_no_first_line_gets_the_callers_stack_limit_and_umask(tmp_path):
