@@ -11,6 +11,7 @@ script itself, with a folder and the path of `expected.json`, and the cluster's 
 """
 
 import base64
+import functools
 import importlib
 import io
 import json
@@ -101,14 +102,19 @@ def run_jobs(cluster, client):
     once_saved("killed")
 
 
+@functools.cache
+def whole(kind, **params):
+    outcome = ebbtide.run(getattr(importlib.import_module(JOBS.stem), kind)(**params))
+    return plain({name: getattr(outcome, name) for name in ("result", "outputs", "states", "digest")})
+
+
 def describe(client, status):
     """What the release says of one job, beside what the job computes when it runs to its end with no cluster."""
     params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at")}
-    whole = ebbtide.run(getattr(importlib.import_module(JOBS.stem), status.spec.entry.rpartition(":")[2])(**params))
     return {
         "status": msgspec.to_builtins(status),
         "logs": [line.text for line in client.logs(status.id)],
-        "whole": plain({name: getattr(whole, name) for name in ("result", "outputs", "states", "digest")}),
+        "whole": whole(status.spec.entry.rpartition(":")[2], **params),
     }
 
 
@@ -174,7 +180,7 @@ def pack(directory, private, expected, destination):
 
 def make(scratch, destination):
     if not (is_packed := destination.endswith(".tar.gz")):
-        SLOW["nap_s"] = 0.1  # so that no job ends too soon on a busy host
+        SLOW["nap_s"] = 0.06  # so that no job ends too soon on a busy host
     with up(from_table({"directory": f"{scratch}/cluster", **SETTINGS}, ClusterConfig)) as cluster:
         client = cluster.client()
         run_jobs(cluster, client)

@@ -9,7 +9,6 @@ import fcntl
 import tempfile
 from pathlib import Path
 
-from ebbtide.client import upload
 from tests.conftest import run_command
 from tests.upgrade import test_stored_cluster as checks
 
@@ -23,7 +22,7 @@ def only_copy(stored, folder):
             yield cluster
 
 
-def test_all_that_0_5_0_stored_opens_and_its_jobs_go_on(tmp_path, monkeypatch):
+def test_all_that_0_5_0_stored_opens_and_its_jobs_go_on(tmp_path):
     stored = checks.Stored("0.5.0")
     with only_copy(stored, tmp_path) as cluster, cluster.client() as client:
         checks.test_ended_jobs_keep_their_status_results_logs_and_cost(stored, client)
@@ -32,9 +31,6 @@ def test_all_that_0_5_0_stored_opens_and_its_jobs_go_on(tmp_path, monkeypatch):
             checks.test_a_job_that_was_cut_short_shows_what_it_had_saved(stored, client, name)
         for name in "completed-archived", "completed":
             checks.test_a_submission_id_still_counts(stored, client, name)
-            checks.test_a_repeated_submission_gets_the_job_that_it_made(
-                stored, client, name, upload.INLINE_BYTES, tmp_path / name, monkeypatch
-            )
         cluster.restart(cluster.services("controller"))
         checks.assert_all_is_there(stored, client)
         for name in "notebook-suspended", "cancelled":

@@ -5,6 +5,8 @@ import subprocess
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
+
 from ebbtide.cluster import attach
 from ebbtide.protocol.api import ENDED
 from tests.upgrade import test_stored_cluster as checks
@@ -22,6 +24,7 @@ def store(install, folder):
     return stored
 
 
+@pytest.mark.timeout(400)  # two releases run 12 jobs in turn
 def test_all_that_b21e84fa_stored_opens_and_its_jobs_go_on(wheel_of, tmp_path):
     stored = store(install := Install(tmp_path / "install", wheel_of(LAST_THAT_UNDID_OUTSIDE_FILES)), tmp_path)
     install.take(wheel_of(CURRENT))

@@ -10,4 +10,5 @@ tomlfile, userfiles   reading a user's settings, and replacing a user's file saf
 unsaved, continuing   paths that a job may change with no rollback; the command that continues a stopped job
 trouble               a cause with a kind, on which decisions rest
 text, old_names       pieces of messages; module names of earlier releases
+older_ranks           what a rank that holds an earlier release's code cannot use of this one
 """

@@ -5,8 +5,15 @@ built in `submission` and `upload`. A job's saved data is read by `data`, `saved
 user's disk by `files` and `sync`.
 """
 
-from ebbtide.client.access import Access
-from ebbtide.client.calls import Client
-from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError, UnreachableError
+from typing import TYPE_CHECKING
+
+from ebbtide.base import older_ranks
+
+if TYPE_CHECKING or not older_ranks.is_this_process_one():
+    from ebbtide.client.access import Access
+    from ebbtide.client.calls import Client
+    from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError, UnreachableError
+else:
+    Client = older_ranks.refuse
 
 __all__ = ["Access", "Client", "ClientError", "DamagedDataError", "RefusedError", "UnreachableError"]
