@@ -11,7 +11,7 @@ from msgspec import structs
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.isolation import Isolation, give_to_account
 from ebbtide.snapshot import fence, wall, wall_calls
-from ebbtide.snapshot.errors import CannotGoOn, Unfit
+from ebbtide.snapshot.errors import CannotGoOn, Unfit, Unsavable
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from tests.snapshot.hosts import HOSTS
@@ -238,6 +238,19 @@ async def shared_memory_as_a_link():
 
 def test_a_restore_gives_a_rank_no_folder_through_a_link(host):
     host.run(shared_memory_as_a_link)
+
+
+async def holding_a_removed_secret():
+    with Site() as site:
+        async with site.run(f"held = os.open(f'{{TOP}}/cluster/token', os.O_PATH)\n{PAUSE}") as run:
+            await run.until_printed()
+            (site.top / "cluster/token").unlink()
+            with pytest.raises(Unsavable, match="may not read"):
+                await run.save()
+
+
+def test_a_save_takes_no_file_that_the_rank_could_only_name():
+    HOSTS["user_in_docker"].run(holding_a_removed_secret)
 
 
 async def replaced_input():

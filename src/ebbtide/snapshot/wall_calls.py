@@ -41,7 +41,7 @@ def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path:
 
 def check_held(tree: Tree, path: str) -> None:
     """For a path of the host's that a saved rank has open. An earlier release, or another host, may have let it."""
-    if (wall := tree.setup.wall) and not _is_inside(tree, wall, path):
+    if (wall := tree.setup.wall) and not is_inside(tree, path):
         raise _refusal(tree, wall, path)
 
 
@@ -49,12 +49,14 @@ def to_list(tree: Tree, folder: str) -> bool:
     """Whether the tracer must list this folder of the host's, since the rank's root has only some of its names."""
     if not (wall := tree.setup.wall) or is_within(folder, "/proc"):
         return False
-    if not _is_inside(tree, wall, folder) and os.access(folder, os.R_OK):
+    if not is_inside(tree, folder) and os.access(folder, os.R_OK):
         raise _refusal(tree, wall, folder)
     return folder in wall.passages
 
 
-def _is_inside(tree: Tree, wall: Wall, path: str) -> bool:
+def is_inside(tree: Tree, path: str) -> bool:
+    if not (wall := tree.setup.wall):
+        return True
     is_own = tree.view.mount_of(path) or any(is_within(path, own) for own in tree.setup.writable)
     return bool(is_own or wall.place_of(path) or wall.passages.get(path))
 
@@ -64,6 +66,8 @@ def _refusal(tree: Tree, wall: Wall, path: str) -> CannotGoOn:
     start = f"rank {tree.setup.number} would read {path}"
     if wall.hides(path):
         return CannotGoOn(f"{start}, which the cluster hides from all jobs but its operators'")
+    if wall.passages.get(path):
+        return CannotGoOn(f"{start}. With no namespaces, only operators' jobs can list a folder above a closed one")
     return CannotGoOn(
         f"{start}, which was not open to every user of the host when the rank began there, and the job is not an "
         "operator's. Ship it with the job; or have it opened to all, or listed in `isolation.readable`, and resume"
