@@ -16,9 +16,10 @@ so the counts show kinds of fault, not rates. The first three rows come from 29 
 | Carry what has changed | 27 | 1 | 1 | It cannot be finished, and its right answers are not the cluster's. |
 | Take an object, repeat its recorded call, and refuse if a fresh build differs | 9 | 12 | 8 | Seven scripts that worked would change their answer at the upgrade without a word. It also refused right jobs that store the time, and 6 of 120 jobs of the corpus. |
 | Have the user start `mpiexec python job.py`, so that every rank runs the main block | 29 | 0 | 0 | `python job.py`, notebooks and tests would end. The main block's effects repeat in each rank, and a cluster still runs none. |
-| **Take a class and parameters, as `submit` does** | FIGURES | Chosen. |
+| **Take a class and parameters, as `submit` does** | 8 | 8 | 14 | Chosen. |
 
-The last row looks worst, and is the only one with nothing to guess. What it drops is what a cluster drops, so a job that is right here is right there.
+The last row is after the edit. It looks worst, but has nothing to guess. We also submitted all 30 to a cluster, which stopped the same 8 and computed the same for the others
+(one draws unseeded numbers on both). What it drops is what a cluster drops, so a job that is right here is right there.
 No old script changes its answer unasked, since every one passes an object. It stops, with the edit and with the warning about main blocks.
 
 The ranks now load the job through the same code as on a cluster. The caller learns the number of blocks from one build in a fresh process.

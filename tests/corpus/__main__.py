@@ -11,7 +11,7 @@ from pathlib import Path
 
 from tests.corpus import traits
 from tests.corpus.by_run import judge_runs
-from tests.corpus.harness import HABITS, companies, judge
+from tests.corpus.harness import HABITS, companies, judge_at
 from tests.corpus.sites import SITES, cluster_at
 
 
@@ -32,18 +32,18 @@ def main():
             return judge_runs(members)
         with ExitStack() as own:
             cluster, meanwhile = common or start(own)
-            return judge(own.enter_context(cluster.client()), members, meanwhile)
+            return judge_at(options.site, own.enter_context(cluster.client()), members, meanwhile)
 
     with ExitStack() as stack:
         common = None if options.site in ("reboot", "run") else start(stack)
         stack.callback((pool := ThreadPoolExecutor(options.jobs)).shutdown, cancel_futures=True)
         for done in as_completed([pool.submit(run, members) for members in companies(names, options.site)]):
-            for name, (word, details) in done.result().items():
-                counts[word] += 1
-                if not traits.allows(name, options.site, word):
+            for name, verdict in done.result().items():
+                counts[verdict.word] += 1
+                if not verdict.is_good:
                     faults += 1
-                    print(f"{name}: {word}: {' '.join(details.split())[-900:]}")
-            print(f"{counts.total()} of {len(names)} in {time.monotonic() - began:.0f} s: {dict(counts)}", flush=True)
+                    print(f"{name}: {verdict.word}: {' '.join(verdict.details.split())[-900:]}")
+            print(f"{len(names)} jobs, after {time.monotonic() - began:.0f} s: {dict(counts)}", flush=True)
     sys.exit(f"{faults} did not end as they should" if faults else 0)
 
 

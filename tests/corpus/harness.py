@@ -22,6 +22,7 @@ from ebbtide.job.api import JobError
 from ebbtide.job.params import same
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.rank.local import LocalRanks
+from ebbtide.store.files import ABOVE
 from tests.corpus import company, traits
 from tests.corpus.writing import HABITS
 
@@ -29,15 +30,21 @@ for _file in sorted(Path(__file__).with_name("habits").glob("*.py")):
     importlib.import_module(f"tests.corpus.habits.{_file.stem}")
 
 WAIT_S = 120
-_NEEDS_SHARING = re.compile("has no shared file system|lies outside its directory and could not follow")
 _PART = re.compile(r"\.rank-\d+")  # in the name of one rank's part of a common file
 
 
 class Verdict(NamedTuple):
-    """A job is `unmoved` if its snapshots were refused by name, and it ran on to the right answer."""
+    """A job is `unmoved` if its snapshots were refused by name, and it ran on to the right answer.
 
-    word: Literal["right", "unmoved", "needs a shared folder", "differs", "stopped", "fails undisturbed"]
+    It has `stopped by name` if it lacked a flag, named that, and gave the right answer once it was resumed with one.
+    """
+
+    word: Literal["right", "unmoved", "stopped by name", "needs no flag", "differs", "stopped", "fails undisturbed"]
     details: str = ""
+
+    @property
+    def is_good(self):
+        return self.word in ("right", "stopped by name")
 
 
 def companies(names, site, size=16):
@@ -75,6 +82,7 @@ class Trial:
         # Workers hold runs of blocks. So each member has blocks on several, and some of them go at every resize.
         seats = [(member, index) for member, size in enumerate(sizes) for index in range(size)]
         self.seats = sorted(seats, key=lambda seat: (seat[1] + 0.5) / sizes[seat[0]])
+        self.target = f"{self.shipped}/company.py:Company"
         self.params = {"seats": self.seats, "elsewhere": list(map(str, self.elsewhere))}
 
     def blamed_in(self, error):
@@ -96,21 +104,26 @@ class Trial:
                 iteration += 1
             outcome = ranks.finish(iteration + 1)
         streams = {tuple(map(int, path.name.split("."))): path.read_bytes() for path in printed.iterdir()}
-        left = self._by_member(outcome.result, outcome.states, outcome.outputs, streams, folder)
+        left = self._by_member(outcome.result, outcome.states, outcome.outputs, streams, folder, self.top)
         shutil.rmtree(self.top / "elsewhere")
         shutil.copytree(self.top / "original", self.top / "elsewhere")
         return left
 
-    def fetch(self, client, job):
+    def is_elsewhere_unchanged(self):
+        return _files_under(self.top / "elsewhere") == _files_under(self.top / "original")
+
+    def fetch(self, client, job, owns_elsewhere):
         streams = defaultdict(bytes)
         for line in client.logs(job):
             streams[line.rank, line.stream] += line.data
         states = [client.state(job, block) for block in range(len(self.seats))]
+        fetched = self.top / "fetched"
         if client.files(job):
-            client.save_files(job, self.top / "fetched")
-        return self._by_member(client.result(job), states, client.outputs(job), streams, self.top / "fetched")
+            client.save_files(job, fetched)
+        above = fetched / ABOVE if owns_elsewhere else self.top
+        return self._by_member(client.result(job), states, client.outputs(job), streams, fetched, above)
 
-    def _by_member(self, results, states, outputs, streams, folder):
+    def _by_member(self, results, states, outputs, streams, folder, above):
         left = [{"emitted": []} for _ in self.names]
         for block, (member, index) in enumerate(self.seats):
             left[member].setdefault("result", results[block])
@@ -120,7 +133,7 @@ class Trial:
         for _, block, (iteration, value) in outputs:
             member, index = self.seats[block]
             left[member]["emitted"].append((iteration, index, value))
-        places = {"file": (folder, self.shipped), "elsewhere": (self.top / "elsewhere", self.top / "original")}
+        places = {"file": (folder, self.shipped), "elsewhere": (above / "elsewhere", self.top / "original")}
         for member, things in enumerate(left):
             for kind, (now, before) in places.items():
                 written = _files_under(now / str(member)).items() - _files_under(before / str(member)).items()
@@ -132,15 +145,11 @@ class _RefusedError(Exception):
     pass
 
 
-def _has_run_to_its_end(status):
-    return status.state == "completed" or status.exit_status == os.EX_IOERR
-
-
 class Disturber:
     """Takes one job through a checkpoint, a killed worker, a shrink, a suspension and a growth, with work between."""
 
-    def __init__(self, client, trial, meanwhile, kills=True):
-        self._client, self._trial, self._meanwhile, self._kills = client, trial, meanwhile, kills
+    def __init__(self, client, trial, meanwhile, flags):
+        self._client, self._trial, self._meanwhile, self._flags = client, trial, meanwhile, flags
         self._gates, self._workers = trial.top / "gates", min(3, len(trial.seats))
 
     def run(self):
@@ -149,9 +158,10 @@ class Disturber:
         with socket.socket(type=socket.SOCK_DGRAM) as self._news:
             self._news.bind(("127.0.0.1", 0))
             params = self._trial.params | {"gates": str(self._gates), "port": self._news.getsockname()[1]}
-            include = [place.name for place in self._trial.elsewhere]
-            target = f"{self._trial.shipped}/company.py:Company"
-            self._job = self._client.submit(target, params, include=include, workers=self._workers, policy="fixed").id
+            options = {"own": self._trial.elsewhere * self._flags.own, "folders": self._flags.folders}
+            self._job = self._client.submit(
+                self._trial.target, params, workers=self._workers, policy="fixed", **options
+            ).id
             refusal = None
             try:
                 self._disturb()
@@ -159,7 +169,7 @@ class Disturber:
                 refusal = str(error)
             for phase in range(company.PHASES + 1):
                 (self._gates / str(phase)).touch()
-            self._await("its end", _has_run_to_its_end, may_be_refused=False)
+            self._await("its end", lambda status: status.state == "completed", may_be_refused=False)
         return self._job, refusal
 
     def _disturb(self):
@@ -167,10 +177,9 @@ class Disturber:
         self._work(1)
         self._await("a checkpoint", lambda status: status.saved is not None)
         self._work(2)
-        if self._kills:
-            attempt = client.job(job).term
-            os.kill(max(task.pid for task in client.seats(job) if task.role == "worker" and task.pid), signal.SIGKILL)
-            self._await("a rollback", lambda status: status.term > attempt)
+        attempt = client.job(job).term
+        os.kill(max(task.pid for task in client.seats(job) if task.role == "worker" and task.pid), signal.SIGKILL)
+        self._await("a rollback", lambda status: status.term > attempt)
         self._work(3)
         self._resize(1)
         self._work(4)
@@ -234,17 +243,13 @@ def difference(name, plain, disturbed):
     return None
 
 
-def _verdict(name, plain, disturbed, elsewhere, error, refusal):
-    paths = {one: one.replace("elsewhere ", f"{elsewhere}/") for one in disturbed if one.startswith("elsewhere ")}
-    stale = [one for one, path in paths.items() if path in error]
-    if found := difference(name, plain | dict.fromkeys(stale), disturbed | dict.fromkeys(stale)):
+def _verdict(name, plain, disturbed, refusal):
+    if found := difference(name, plain, disturbed):
         return Verdict("differs", found)
-    if stale:
-        return Verdict("needs a shared folder", error)
     return Verdict("unmoved", refusal) if refusal else Verdict("right")
 
 
-def _judge_together(client, names, meanwhile):
+def _judge_together(client, names, meanwhile, flags):
     """A verdict for each job, and None. Or the verdict of a company that has stopped, and the job that it names."""
     with tempfile.TemporaryDirectory() as top:
         trial = Trial(names, Path(top))
@@ -253,30 +258,61 @@ def _judge_together(client, names, meanwhile):
         except JobError as error:
             return Verdict("fails undisturbed", str(error)), trial.blamed_in(str(error))
         try:
-            job, refusal = Disturber(client, trial, meanwhile).run()
+            job, refusal = Disturber(client, trial, meanwhile, flags).run()
         except JobError as error:
-            word = "needs a shared folder" if _NEEDS_SHARING.search(str(error)) else "stopped"
-            return Verdict(word, str(error)), trial.blamed_in(str(error))
-        left = zip(names, plain, trial.fetch(client, job), trial.elsewhere, strict=True)
-        error = client.job(job).error or ""
+            return Verdict("stopped", str(error)), trial.blamed_in(str(error))
+        if not trial.is_elsewhere_unchanged():
+            return Verdict("differs", "the user's own files outside the directory have changed"), None
+        left = zip(names, plain, trial.fetch(client, job, flags.own), strict=True)
         client.delete(job)
-    verdicts = {member[0]: _verdict(*member, error, refusal) for member in left}
-    if error and all(verdict.word in ("right", "unmoved") for verdict in verdicts.values()):
-        return Verdict("stopped", error), trial.blamed_in(error)
-    return verdicts, None
+    return {member[0]: _verdict(*member, refusal) for member in left}, None
 
 
-def judge(client, names, meanwhile=lambda: None):
+def judge(client, names, flags, meanwhile=lambda: None):
     """A verdict for each job. `meanwhile` is called while they are suspended.
 
     A company that stops is split, to find the cause. If both parts then pass, all its members count as stopped.
     """
-    together, blamed = _judge_together(client, names, meanwhile)
+    together, blamed = _judge_together(client, names, meanwhile, flags)
     if not isinstance(together, Verdict):
         return together
     if len(names) > 1:
         part = [blamed] if blamed else names[: len(names) // 2]
-        apart = judge(client, part, meanwhile) | judge(client, [one for one in names if one not in part], meanwhile)
+        rest = [one for one in names if one not in part]
+        apart = judge(client, part, flags, meanwhile) | judge(client, rest, flags, meanwhile)
         if any(verdict.word == together.word for verdict in apart.values()):
             return apart
     return dict.fromkeys(names, together)
+
+
+def judge_without_flags(client, name, site):
+    """Runs the job undisturbed. If it can run at this site at all, it is then resumed as its error advises."""
+    flags = traits.flags_of(name, site)
+    with tempfile.TemporaryDirectory() as top:
+        trial = Trial([name], Path(top))
+        (plain,) = trial.run_plainly()
+        job = client.submit(trial.target, trial.params, workers=2, policy="fixed").id
+        if (status := client.wait(job, WAIT_S)).state == "completed":
+            return Verdict("needs no flag")
+        names_own = flags.own and f"{trial.elsewhere[0]}/" in status.error and "`--own FOLDER`" in status.error
+        if not (names_own or f"--folders {flags.folders}`" in status.error):
+            return Verdict("stopped", status.error)
+        if not trial.is_elsewhere_unchanged():
+            return Verdict("differs", "it stopped only after it had changed a file outside its directory")
+        if traits.can_run(name, site):
+            client.resume(job, folders=flags.folders, unsaved=trial.elsewhere * flags.own)
+            if (resumed := client.wait(job, WAIT_S)).state != "completed":
+                return Verdict("stopped", f"once resumed: {resumed.error}")
+            if found := difference(name, plain, trial.fetch(client, job, False)[0]):
+                return Verdict("differs", f"once resumed: {found}")
+        client.delete(job)
+    return Verdict("stopped by name", status.error)
+
+
+def judge_at(site, client, names, meanwhile):
+    """The verdicts of a company with the flags that it needs, and then of each member without them."""
+    flags, able = traits.flags_of(names[0], site), [name for name in names if traits.can_run(name, site)]
+    verdicts = judge(client, able, flags, meanwhile) if able else {}
+    if any(flags):
+        verdicts |= {f"{name}, with no flag": judge_without_flags(client, name, site) for name in names}
+    return verdicts

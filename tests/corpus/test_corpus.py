@@ -6,7 +6,7 @@ import pytest
 
 from tests.corpus import traits
 from tests.corpus.by_run import judge_runs
-from tests.corpus.harness import HABITS, companies, judge
+from tests.corpus.harness import HABITS, companies, judge, judge_at
 from tests.corpus.sites import SITES, cluster_at
 from tests.corpus.writing import write_probe
 
@@ -36,8 +36,8 @@ def sample(site):
 )
 def test_disturbed_jobs_leave_what_plain_processes_do(site, names, tmp_path):
     with cluster_at(site, tmp_path) as (cluster, meanwhile), cluster.client() as client:
-        verdicts = judge(client, names, meanwhile)
-    assert {name: one for name, one in verdicts.items() if not traits.allows(name, site, one.word)} == {}
+        verdicts = judge_at(site, client, names, meanwhile)
+    assert {name: one for name, one in verdicts.items() if not one.is_good} == {}
 
 
 @pytest.mark.parametrize(
@@ -69,5 +69,5 @@ def test_the_harness_sees_a_difference_in_each_thing_that_a_job_leaves(tmp_path,
 
         monkeypatch.setitem(HABITS, thing, write)
     with cluster_at("here", tmp_path) as (cluster, _), cluster.client() as client:
-        verdicts = judge(client, list(leaves))
+        verdicts = judge(client, list(leaves), traits.Flags(own=True))
     assert [(one.word, one.details.split()[0]) for one in verdicts.values()] == [("differs", one) for one in leaves]

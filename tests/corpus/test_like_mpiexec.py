@@ -5,8 +5,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from tests.corpus import traits
 from tests.corpus.harness import HABITS, Disturber, Trial
 from tests.corpus.sites import cluster_at
@@ -30,13 +28,10 @@ def under_mpiexec(name, folder):
     return json.loads(subprocess.check_output(command, cwd=folder, stdin=subprocess.DEVNULL))
 
 
-@pytest.mark.parametrize("kills", [True, False])
-def test_data_passes_through_files_and_maps_whatever_the_moves_and_rollbacks(kills, tmp_path):
-    """A rollback stops a job with a map outside its directory, so that one is only moved and suspended."""
-    names = [name for name in HABITS if traits.has(name, ["passing_files.*"])]
-    names = [name for name in names if traits.has(name, traits.MAP_ELSEWHERE) != kills]
+def test_data_passes_through_files_and_maps_whatever_the_moves_and_rollbacks(tmp_path):
+    names, flags = [name for name in HABITS if traits.has(name, ["passing_files.*"])], traits.Flags(True, "one")
     with cluster_at("here", tmp_path) as (cluster, meanwhile), cluster.client() as client:
-        job, refusal = Disturber(client, Trial(names, tmp_path / "trial"), meanwhile, kills).run()
+        job, refusal = Disturber(client, Trial(names, tmp_path / "trial"), meanwhile, flags).run()
         results = client.result(job)
     assert not refusal
     assert list(filter(None, results)) == [under_mpiexec(name, tmp_path / name / "job") for name in names]

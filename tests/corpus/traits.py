@@ -1,21 +1,27 @@
 """All the ways in which some jobs of the corpus are not simply expected to move and to leave the same bytes."""
 
 from fnmatch import fnmatchcase
+from typing import NamedTuple
 
 # They use `COMM_WORLD` or start MPI themselves, so they can have no company.
 ALONE = ["*.mpi_*"]
-# Their blocks use each other's files in the job's directory. With no shared file system they may stop, and say so.
-SHARE_FILES = ["passing_files.*-directory", "*.changed_shipped_file-0", "*.compressed_table", "*.changed_mode"]
-# They write outside the job's directory. With no shared file system a rollback may be unable to undo that.
+# They change files outside the job's directory, so they need `--own`.
 WRITE_ELSEWHERE = [
     *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),
     "*.file_read_back-[456]",
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
-    *("*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
+    *("*-BestSoFar", "*-CountsInFiles", "passing_files.*-elsewhere"),
 ]
-# They change a file outside the job's directory through a map. Nothing shows who made that change, so no rollback can
-# undo it, and they may stop at any site.
-MAP_ELSEWHERE = ["*-kept_map-elsewhere", "*-MappedTally", "*-CountsInFiles"]
+# Several of their blocks write one name, so they need `--folders one`.
+WRITE_ONE_NAME = []
+# They change the job's directory. With no shared file system they need `--folders each`.
+WRITE_IN_DIRECTORY = [
+    *("fortran_output.*-unit_never_opened", "fortran_output.*-binary_records", "once.file_with_other_contents-1"),
+    *("*.writer_in_the_background-*", "*.changed_shipped_file-1", "*.file_emptied_by_c", "*.file_read_back-[0-3]"),
+    *("written_files.*database*", "*.open_dataset-*", "*.never_closed"),
+]
+# Their blocks use each other's files, so they cannot run at all with no shared file system.
+SHARE_FILES = ["passing_files.*", "*.changed_shipped_file-0", "*.compressed_table", "*.changed_mode"]
 # What differs between any two runs, since it comes from the clock, from chance or from a path.
 VARIES = {
     "*-PrintByClock": ["stdout 0"],
@@ -46,14 +52,23 @@ def listed(name, table):
     return [thing for pattern, things in table.items() if fnmatchcase(name, pattern) for thing in things]
 
 
-def may_stop(name, site):
-    return has(name, MAP_ELSEWHERE) or (site == "private" and has(name, SHARE_FILES + WRITE_ELSEWHERE))
+class Flags(NamedTuple):
+    """The options that a job needs at a site."""
+
+    own: bool = False
+    folders: str | None = None
+
+
+def flags_of(name, site):
+    own = has(name, WRITE_ELSEWHERE)
+    if site == "private":
+        return Flags(own, "each" if own or has(name, WRITE_IN_DIRECTORY + SHARE_FILES) else None)
+    return Flags(own, "one" if has(name, WRITE_ONE_NAME) else None)
+
+
+def can_run(name, site):
+    return site != "private" or not has(name, SHARE_FILES)
 
 
 def group_of(name, site):
-    """One job that shares files would take its whole company out of private mode."""
-    return name if has(name, ALONE) or may_stop(name, site) else has(name, SHARE_FILES)
-
-
-def allows(name, site, word):
-    return word == "right" or (word == "needs a shared folder" and may_stop(name, site))
+    return name if has(name, ALONE) else flags_of(name, site)

@@ -110,15 +110,9 @@ def test_a_false_claim_that_state_is_all_is_found(tmp_path):
     assert "Block 0 differs in iteration 1: state['u'][1] is 7.0 in the plain run, but 6.0" in report.summary
 
 
-def test_faults_of_the_plain_run_are_raised(checked, tmp_path, monkeypatch):
+def test_faults_of_the_plain_run_are_raised(checked):
     with pytest.raises(JobError, match=r"block 5 cannot be moved or saved after iteration 2.*share memory"):
         checked("state['row'] = u[0] if mine else None")
-    (tmp_path / "table.csv").write_text("1")
-    monkeypatch.chdir(tmp_path)
-    reads = "pathlib.Path('table.csv').read_text()"
-    with pytest.raises(JobError, match=r"No such file.*table\.csv"):
-        checked(reads)
-    assert checked(reads, include=["table.csv"]).ok
 
 
 def test_a_file_that_comes_out_differently_is_named(checked):

@@ -20,9 +20,8 @@ def drawn(size):
 
 def test_a_call_is_repeated_once_its_arguments_globals_or_value_have_changed(tmp_path):
     def calls(block):
-        global GAIN
         first, second, longer = ebbtide.once(drawn, 2), ebbtide.once(drawn, 2), ebbtide.once(drawn, 3)
-        GAIN = 2
+        drawn.__globals__["GAIN"] = 2
         scaled = ebbtide.once(drawn, 2)
         scaled[0] = -1
         logs = [ebbtide.once(open, str(tmp_path / "log"), "w") for _ in range(2)]
