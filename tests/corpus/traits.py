@@ -7,13 +7,19 @@ from typing import NamedTuple
 ALONE = ["*.mpi_*"]
 # They change files outside the job's directory, so they need `--own`.
 WRITE_ELSEWHERE = [
-    *("files_elsewhere.*", "cleared_output.*", "*.file_opened_by_c-[234]", "written_files.log_*"),
-    "*.file_read_back-[456]",
+    *("files_elsewhere.*", "*.file_opened_by_c-[234]", "*.file_read_back-[456]", "*.log_with_a_header-*"),
+    *("cleared_output.cleared-*", "cleared_output.*_by_*", "*.lock_folder", "*.log_that_only_a_logger_holds-1"),
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
-    *("*-BestSoFar", "*-CountsInFiles", "passing_files.*-elsewhere"),
+    *("*-BestSoFar", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
 ]
 # Several of their blocks write one name, so they need `--folders one`.
-WRITE_ONE_NAME = []
+WRITE_ONE_NAME = [
+    "*.ring-kept_map-*",
+    "*.ring-offsets-*",
+    "*.changed_shipped_file-*",
+    "*.compressed_table",
+    "*-CountsInFiles",
+]
 # They change the job's directory. With no shared file system they need `--folders each`.
 WRITE_IN_DIRECTORY = [
     *("fortran_output.*-unit_never_opened", "fortran_output.*-binary_records", "once.file_with_other_contents-1"),
