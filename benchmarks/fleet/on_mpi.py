@@ -12,24 +12,7 @@ from dataclasses import replace
 
 from jobs import JOBS
 from mpi4py import MPI
-from solvers import Messages
-
-
-class TimedMessages:
-    """Passes calls on to `Messages`, and adds up the time spent in them."""
-
-    def __init__(self, comm):
-        self._messages, self.waited_s = Messages(comm), 0.0
-
-    def __getattr__(self, name):
-        def timed(argument):
-            began = time.perf_counter()
-            answer = getattr(self._messages, name)(argument)
-            self.waited_s += time.perf_counter() - began
-            return answer
-
-        return timed
-
+from solvers import TimedMessages
 
 comm, job = MPI.COMM_WORLD, JOBS[sys.argv[1]]
 job = replace(job, tiles=int(sys.argv[3])) if sys.argv[3:] else job

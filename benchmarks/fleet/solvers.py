@@ -8,6 +8,7 @@ whole state. The answer is the sum of those figures over all parts and iteration
 """
 
 import math
+import time
 import zlib
 
 import numpy as np
@@ -38,6 +39,22 @@ class Messages:
 
     def scatter(self, arrays):
         return self._comm.scatter(arrays)
+
+
+class TimedMessages:
+    """Passes calls on to `Messages`, and adds up the time spent in them."""
+
+    def __init__(self, comm):
+        self._messages, self.waited_s = Messages(comm), 0.0
+
+    def __getattr__(self, name):
+        def timed(argument):
+            began = time.perf_counter()
+            answer = getattr(self._messages, name)(argument)
+            self.waited_s += time.perf_counter() - began
+            return answer
+
+        return timed
 
 
 def fill_ghosts(messages, tiles):

@@ -52,11 +52,16 @@ def under_mpiexec(recipe: Recipe, folder: Path) -> Outcome:
     return outcome
 
 
-def of_job(client: Client, job: str, recipe: Recipe, folder: Path, seconds: float) -> Outcome:
+def printed_by_rank(client: Client, job: str) -> defaultdict[int, bytes]:
     printed = defaultdict[int, bytes](bytes)
     for line in client.logs(job):
         if line.rank is not None and line.stream == STDOUT:
             printed[line.rank] += line.data
+    return printed
+
+
+def of_job(client: Client, job: str, recipe: Recipe, folder: Path, seconds: float) -> Outcome:
+    printed = printed_by_rank(client, job)
     with tempfile.TemporaryDirectory() as fetched:
         if client.files(job):
             client.save_files(job, fetched)

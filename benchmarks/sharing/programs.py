@@ -14,7 +14,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from benchmarks.programs import outcomes
-from benchmarks.programs.recipes import RECIPES, Recipe
+from benchmarks.programs.recipes import CASES, RECIPES, Recipe
 from ebbtide.job.process.environment import ENVIRONMENT
 
 _TEALEAF = Recipe(
@@ -92,14 +92,14 @@ class Reference(Struct):
     printed: list[bytes]  # by each rank
 
 
-def under_mpiexec(recipe: Recipe, folder: Path, cpus: list[int]) -> Reference:
-    """Runs in a copy of `folder`, with each rank on one of `cpus`."""
+def under_mpiexec(recipe: Recipe, folder: Path, cpus: list[int], needs_timer: bool = True) -> Reference:
+    """Runs in a copy of `folder`, with each rank on one of `cpus`. Unless it `needs_timer`, it times its own waits."""
     mpich = [str(Path(sys.executable).with_name("mpiexec"))]
     with tempfile.TemporaryDirectory() as top:
-        source = Path(__file__).with_name("waits.c")
-        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", f"{top}/waits.so", source], check=True)
+        if timer := f"{top}/waits.so" if needs_timer else "":
+            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", timer, CASES.with_name("waits.c")], check=True)
         script = f"""rank=${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} cpus=({" ".join(map(str, cpus))})
-            LD_PRELOAD={top}/waits.so COMPUTED_FILE={top}/computed exec taskset -c ${{cpus[rank]}} "$@" > {top}/$rank"""
+            LD_PRELOAD={timer} COMPUTED_FILE={top}/computed exec taskset -c ${{cpus[rank]}} "$@" > {top}/$rank"""
         words = [*(shlex.split(outcomes.OPEN_MPI) if recipe.uses_open_mpi else mpich), "-n", str(recipe.ranks)]
         words += ["bash", "-c", script, "bash", *outcomes.command_of(recipe, folder)]
         copy, began = shutil.copytree(folder, Path(top, "copy")), time.monotonic()

@@ -1,0 +1,39 @@
+"""A mix under `mpiexec`, with a core for each rank. All lanes run side by side, so the host is as full as later."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from itertools import accumulate
+from pathlib import Path
+
+from benchmarks.bill.cases import Case, pilot
+from benchmarks.bill.mixes import Lane, width_of
+from benchmarks.sharing.programs import Reference, under_mpiexec
+
+
+def time_lanes(lanes: list[list[Case]], is_reversed: bool = False) -> dict[str, Reference]:
+    """Each job's run, by name. With `is_reversed`, the lanes take the host's cores from the other end."""
+    cpus = sorted(os.sched_getaffinity(0), reverse=is_reversed)
+    firsts = accumulate((width_of([case.entry for case in lane]) for lane in lanes), initial=0)
+    folders = {case.name: case.folder() for lane in lanes for case in lane}
+
+    def run(lane: list[Case], first: int) -> dict[str, Reference]:
+        return {
+            case.name: under_mpiexec(case.recipe(), folders[case.name], cpus[first:], case.is_public) for case in lane
+        }
+
+    with ThreadPoolExecutor(len(lanes)) as threads:
+        return {name: one for runs in threads.map(run, lanes, firsts) for name, one in runs.items()}
+
+
+def sized(mix: list[Lane], seconds: float, built: Path) -> list[list[Case]]:
+    """Gives each job the iterations that take about its part of `seconds` on this host."""
+    pilots = [[pilot(entry, built) for entry in lane] for lane in mix]
+    starts = time_lanes([[replace(case, iterations=1) for case in lane] for lane in pilots])
+    runs = time_lanes(pilots)
+
+    def lasting(case: Case) -> Case:
+        iteration_s = (runs[case.name].seconds - starts[case.name].seconds) / (case.iterations - 1)
+        return replace(case, iterations=max(2, round(case.entry.lasts * seconds / iteration_s)))
+
+    return [list(map(lasting, lane)) for lane in pilots]
