@@ -6,8 +6,8 @@
     python -m benchmarks.bill solvers --slow 1.3 1.15   # the first machine is 1.3 times slower, and the next 1.15
 
 The host is divided into simulated machines with cores of their own. The cloud's clock runs faster, so that a run of
-four minutes pays for boots and started minutes as one of half an hour would. Computing, starts, moves and checkpoints
-take their real time. `solvers` needs Debian's `lammps`, and `held-out` its `quantum-espresso` and its data.
+225 s pays for boots and started minutes as one of half an hour would. Computing, starts, moves and checkpoints take
+their real time. `solvers` needs Debian's `lammps`, and `held-out` its `quantum-espresso` and `quantum-espresso-data`.
 
 The mix runs under `mpiexec` before the fleet and, unless it is clocked, again after it. A job is held to the mean of
 those times, multiplied by the slowness of the machines that it used. The bill is given against the same runs perfectly

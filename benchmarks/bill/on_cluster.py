@@ -17,7 +17,7 @@ from ebbtide.cluster import Cluster
 from ebbtide.protocol import api
 
 POLL_S, LOOK_S, SHOW_S = 0.25, 1.0, 20.0
-LONGEST_RUN = 2.0  # times the planned one
+LONGEST_RUN, GRACE_S = 2.0, 180.0  # times the planned one, and so much more
 SETTLE_S = 180.0  # on the cloud's clock, after the last job, for the machines to go
 
 
@@ -86,7 +86,7 @@ def run_fleet(
 
     with cluster.client() as client, ThreadPoolExecutor(len(cases)) as threads:
         speed, submissions = client.fleet().speed, [threads.submit(submit, case) for case in cases]
-        while (now := time.time()) < began + LONGEST_RUN * seconds + 60:
+        while (now := time.time()) < began + LONGEST_RUN * seconds + GRACE_S:
             for submission in filter(lambda one: one.done(), submissions):
                 submission.result()
             for job in (jobs := client.jobs()):

@@ -33,7 +33,8 @@ def sized(mix: list[Lane], seconds: float, built: Path) -> list[list[Case]]:
     runs = time_lanes(pilots)
 
     def lasting(case: Case) -> Case:
-        iteration_s = (runs[case.name].seconds - starts[case.name].seconds) / (case.iterations - 1)
+        whole_s, start_s = runs[case.name].seconds, starts[case.name].seconds
+        iteration_s = max(whole_s - start_s, whole_s / 2) / (case.iterations - 1)  # a cold start can be far slower
         return replace(case, iterations=max(2, round(case.entry.lasts * seconds / iteration_s)))
 
     return [list(map(lasting, lane)) for lane in pilots]
