@@ -1,17 +1,24 @@
 PYTHON ?= python3
 BIN := .venv/bin
-PYTEST := PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest
-# Tests of whole clusters mostly wait, so even two cores carry four of them. Past twelve, they slow each other.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(min(12, max(4, len(os.sched_getaffinity(0)) * 2 // 5)))")
+# Tests of whole clusters often wait, so even two cores carry three. A large host keeps a quarter of its cores spare.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(24, max(3, len(os.sched_getaffinity(0)) * 3 // 4)))")
+PYTEST = PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal --durations 10
 
-.PHONY: demo test lint
+.PHONY: demo test test-slow test-all lint
 
 demo: .venv/installed
 	$(BIN)/ebbtide demo
 
 test: .venv/installed-dev .tools/installed
-	$(PYTEST) -m "not alone" -n $(JOBS) --dist worksteal
-	$(PYTEST) -m alone
+	$(PYTEST) -m "quick and not alone"
+
+test-slow: .venv/installed-dev .tools/installed
+	$(PYTEST) -m "not quick and not alone"
+	$(PYTEST) -m alone -n 0
+
+test-all: .venv/installed-dev .tools/installed
+	$(PYTEST) -m "not alone"
+	$(PYTEST) -m alone -n 0
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .
@@ -19,6 +26,7 @@ lint: .venv/installed-dev
 	$(BIN)/mypy
 	$(BIN)/lint-imports --no-cache --no-logo
 	$(BIN)/python scripts/check_import_circles.py
+	$(BIN)/python -m tests.mutation.check
 
 $(BIN)/python:
 	$(PYTHON) -m venv .venv

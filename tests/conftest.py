@@ -1,7 +1,8 @@
-"""Fixtures that start real clusters, with boots shortened to a fraction of a second."""
+"""Chooses the tests of `make test`, and starts real clusters, with boots shortened to a fraction of a second."""
 
 import compileall
 import glob
+import itertools
 import os
 import shutil
 import subprocess
@@ -21,6 +22,22 @@ if TYPE_CHECKING:
 
 T = TypeVar("T")
 
+# The tests in these folders run state machines, simulations or a few small processes. The others run whole jobs.
+QUICK_FOLDERS = {
+    "agent",
+    "autoscale",
+    "control",
+    "copies",
+    "docs",
+    "fabric",
+    "runtime",
+    "scheduler",
+    "sim",
+    "simulate",
+    "transport",
+    "workload",
+}
+
 # Where `scripts/install-servers` puts etcd and Garage.
 os.environ["PATH"] = f"{Path(__file__).parent.parent / '.tools' / 'bin'}{os.pathsep}{os.environ['PATH']}"
 # No test may reach a developer's own cluster.
@@ -32,6 +49,33 @@ os.environ["OPENBLAS_THREAD_TIMEOUT"] = "4"
 def pytest_configure() -> None:
     """Compiles the source, as an installation does. Ranks write no bytecode, so each would compile it for itself."""
     compileall.compile_dir(Path(__file__).parent.parent / "src", quiet=2)
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> Generator[None, None, None]:
+    """Marks the quick tests before `-m` selects, and orders what it has selected."""
+    first_cases = {(item.path, item.originalname): item for item in reversed(items)}
+    for item in items:
+        is_story = item.get_closest_marker("story") and item is first_cases[item.path, item.originalname]
+        is_slow = item.get_closest_marker("long") or {"start_cluster", "shared_cluster"} & set(item.fixturenames)
+        if is_story or (item.path.parent.name in QUICK_FOLDERS and not is_slow):
+            item.add_marker("quick")
+    yield
+    items[:] = _longest_first(items, int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")))
+
+
+def _longest_first(items: list[pytest.Function], processes: int) -> list[pytest.Function]:
+    """`--dist worksteal` gives each process an equal stretch of the list. Each stretch begins with some long tests."""
+    if processes == 1:
+        return items
+    early = [item for item in items if item.get_closest_marker("long") or item.get_closest_marker("story")]
+    others = (item for item in items if item not in early)
+    ordered: list[pytest.Function] = []
+    for index in range(processes):
+        size = (len(items) - len(ordered)) // (processes - index)
+        own = early[index::processes]
+        ordered += [*own, *itertools.islice(others, max(0, size - len(own)))]
+    return [*ordered, *others]
 
 
 @pytest.hookimpl(wrapper=True)

@@ -68,6 +68,7 @@ def has_ended(pid):
         return True
 
 
+@pytest.mark.story
 def test_a_slurm_script_runs_unchanged_even_with_windows_line_ends(shared_cluster, case):
     (case / "job.sh").write_bytes(b"\xef\xbb\xbf" + SBATCH.replace("\n", "\r\n").encode())
     done = run_command("batch", "--wait", "job.sh", "two words", cwd=case)

@@ -36,6 +36,7 @@ def shell(shared_cluster, tmp_path):
     return lambda *words, status=0: run_command(*words, "-C", shared_cluster.directory, cwd=tmp_path, status=status)
 
 
+@pytest.mark.story
 def test_a_job_from_submission_to_result(shell, ebbtide, tmp_path):
     done = shell("submit", TALLY, "-p", "iterations=4", "-n", 2, "--wait", "--parsable", "--name", "first")
     job = done.stdout.strip()  # nothing but the id, though the job's file prints as it is imported
@@ -63,6 +64,7 @@ def test_a_repeated_submission_makes_one_job(ebbtide):
     assert [job["name"] for job in json.loads(ebbtide("list", "--json"))].count("once") == 1
 
 
+@pytest.mark.story
 def test_a_running_job_is_scaled_pinned_limited_and_suspended(ebbtide, tmp_path):
     def status():
         return json.loads(ebbtide("status", job, "--json"))
@@ -141,6 +143,7 @@ def test_without_a_cluster_the_fix_is_named(tmp_path):
     assert "ebbtide up" in run_command("list", cwd=tmp_path, status=1).stderr
 
 
+@pytest.mark.story
 def test_check_passes_a_sound_job_and_catches_a_hidden_count(tmp_path):
     assert json.loads(run_command("check", TALLY, "--iterations", 20, "--json", cwd=tmp_path).stdout)["ok"]
     assert (

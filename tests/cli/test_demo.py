@@ -17,6 +17,7 @@ from tests.conftest import eventually, run_command
 ITERATIONS = dict.fromkeys(PERIODS, 20)
 
 
+@pytest.mark.story
 def test_the_demo_checks_its_answers_and_says_that_time_is_shortened(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
     done = run_command("demo", "--seconds", 4, "--cores", 2, "--json", cwd=tmp_path)

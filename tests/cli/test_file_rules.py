@@ -52,6 +52,7 @@ def completed(client, job):
     return status
 
 
+@pytest.mark.story
 def test_a_program_stops_before_an_outside_change_and_its_command_goes_on_from_its_saved_work(clusters, case):
     (far := case.with_name("Bob's results")).mkdir()
     gate = case.with_name("gate")

@@ -11,6 +11,7 @@ from tests.docs.pages import listings, shell
 HEAT = "ebbtide.examples.heat:Heat"
 
 
+@pytest.mark.story
 def test_the_listings_and_then_a_chain_that_is_cancelled_by_pattern(cluster, client, tmp_path):
     script = "".join(listings("docs/queue.md", "console")).replace("$ ", "")
     (tmp_path / "sweep.py").write_text(*listings("docs/queue.md", "python"))

@@ -41,6 +41,7 @@ async def cores_had(machine, name, seconds):
 
 
 @pytest.mark.parametrize("claims", [(0.6, 0.6, 0.6), (None, 0.5, 0.5), (None, None, None)], ids=str)
+@pytest.mark.story
 async def test_jobs_share_cores_and_never_deadlock_even_if_whole_cores_do_not_fit(machine, claims):
     for number, claim in enumerate(claims):
         machine.submit(f"j{number}", 4 if claim else 1 if any(claims) else 3, claim, {"iterations": 60})

@@ -59,6 +59,7 @@ def site(request, tmp_path_factory):
 
 
 @pytest.mark.parametrize("kind", ["program", "python"])
+@pytest.mark.story
 def test_an_own_folder_comes_back_as_after_an_undisturbed_run(site, tmp_path, kind):
     write(tmp_path, {"case/steps.py": STEP.format(top=str(tmp_path)), "case/job.py": JOB})
     write(results := tmp_path / "disk/results", {"restart": "0", "log": "earlier\n", "old": ""})

@@ -46,6 +46,7 @@ def checkout(tmp_path):
 
 
 @pytest.mark.skipif(not shutil.which("curl"), reason="the listing calls curl")
+@pytest.mark.story
 def test_the_calls_of_the_api(start_cluster, tmp_path):
     cluster = start_cluster(cloud={"slots_per_machine": 24})
     access = read_access(cluster.directory)

@@ -3,6 +3,8 @@
 import subprocess
 import sys
 
+import pytest
+
 from ebbtide.fabric.library import IN_A_WHEEL, library_folder
 from tests.conftest import run_command
 from tests.docs.pages import ROOT, listings, shell
@@ -39,6 +41,7 @@ def test_an_installed_copy_has_every_file_and_runs(tmp_path):
     )
 
 
+@pytest.mark.story
 def test_the_first_program(tmp_path):
     (tmp_path / "input.dat").write_text("10")
     (tmp_path / "solver").write_text(SOLVER)

@@ -1,9 +1,12 @@
 """Kills and resizes, under a job with many collectives, which cross the links between its machines."""
 
+import pytest
+
 from tests.campaign import clients
 from tests.faults import tangle
 
 
+@pytest.mark.long
 def test_a_job_of_many_collectives_ends_right_while_its_links_break_and_change(start_scenario, monkeypatch):
     monkeypatch.setattr(clients, "JOBS", tangle.__file__)
     plan = clients.JobPlan(tangle.Chatterer, {"blocks": 24, "iterations": 600}, 20, "fixed", "key")

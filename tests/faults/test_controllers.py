@@ -2,6 +2,8 @@
 
 import time
 
+import pytest
+
 from tests.conftest import eventually
 
 SILENCE_S = 8.0  # well past the 5 s after which a machine is given up
@@ -63,6 +65,7 @@ def test_a_machine_that_is_released_while_the_cloud_hangs_powers_itself_off(star
     scenario.assert_ends_right(rollbacks=0)
 
 
+@pytest.mark.story
 def test_a_leader_that_wakes_after_a_takeover_has_no_effect(start_scenario):
     """It sleeps knowing of an idle machine. Its successor puts workers there, and then it wakes."""
     scenario = start_scenario(workers=4, controllers={"count": 2}, pool={"spare_machines": 1})

@@ -68,6 +68,7 @@ def test_a_crash_while_the_store_is_away_waits_for_it_and_discards_nothing(start
 
 
 @pytest.mark.parametrize("damaged", [1, 2])
+@pytest.mark.story
 def test_a_damaged_checkpoint_is_never_restored(damaged, start_scenario):
     """The job goes back to the one before, or with both damaged to its setup."""
     scenario = start_scenario()
@@ -91,6 +92,7 @@ def test_a_damaged_checkpoint_is_never_restored(damaged, start_scenario):
 
 
 @pytest.mark.parametrize("replicated", [False, True])
+@pytest.mark.story
 def test_after_the_whole_cluster_dies_the_job_resumes_from_its_last_saved_iteration(replicated, start_scenario):
     scenario = start_scenario(replicated=replicated)
     saved = scenario.status.saved
@@ -112,6 +114,7 @@ def test_a_launch_in_doubt_when_the_whole_cluster_dies_is_not_granted_again(tmp_
     assert audit(cluster.history).complaints == []
 
 
+@pytest.mark.long
 def test_a_short_campaign_breaks_no_promise(tmp_path):
     with start(tmp_path, seed=1) as cluster:
         problems = campaign(cluster, seed=1, faults=40, jobs=4, iterations=100, blackout_every=50)

@@ -38,6 +38,7 @@ def test_a_signal_to_one_worker_neither_ends_nor_fails_the_job(start_scenario):
     scenario.assert_ends_right(rollbacks=3)
 
 
+@pytest.mark.story
 def test_the_job_outlives_its_first_worker_its_coordinator_and_their_machine(start_scenario):
     """No process is so special that the job cannot do without it."""
     scenario = start_scenario()
@@ -48,6 +49,7 @@ def test_the_job_outlives_its_first_worker_its_coordinator_and_their_machine(sta
     scenario.assert_ends_right(rollbacks=3)
 
 
+@pytest.mark.story
 def test_a_preemption_notice_empties_the_machine_with_no_rollback(start_scenario):
     scenario = start_scenario()
     coordinator = scenario.members("coordinator")[0]
@@ -68,6 +70,7 @@ def test_a_job_that_cannot_leave_a_preempted_machine_saves_during_the_notice(sta
     eventually(lambda: (client.job(job).saved or 0) >= before.iteration, 50)
 
 
+@pytest.mark.story
 def test_going_down_leaves_no_machine_whether_booting_working_or_draining(start_scenario):
     """The cloud's own statement must show every machine as ended at our request, before the cloud itself stops."""
     scenario = start_scenario(cloud={"boot_s": [60, 60]})

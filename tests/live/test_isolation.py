@@ -105,6 +105,7 @@ def read(client, case, file=None, answer=""):
     return client.wait(client.submit(f"{case}/reader.py:Job", params, workers=1).id, PATIENCE_S)
 
 
+@pytest.mark.story
 def test_only_an_operators_job_reads_the_clusters_secrets(cluster, connect, case):
     carol, olga = connect("carol"), connect("olga", "operator")
     for secret in cluster.directory / ACCESS_FILE, cluster.directory / AUTHORITY, case.parent / "olga.json":
@@ -112,6 +113,7 @@ def test_only_an_operators_job_reads_the_clusters_secrets(cluster, connect, case
     assert olga.result(read(olga, case, secret).id) == secret.read_bytes().hex()
 
 
+@pytest.mark.story
 def test_a_job_cannot_read_a_result_that_the_api_denies_its_owner(cluster, connect, case):
     alice, bob = connect("alice"), connect("bob")
     hers = read(alice, case, answer="for Alice alone").id

@@ -3,6 +3,8 @@
 import re
 import time
 
+import pytest
+
 import ebbtide
 from ebbtide.cluster import up
 from tests.conftest import eventually
@@ -49,6 +51,7 @@ class LastWords(ebbtide.Job):
         return True
 
 
+@pytest.mark.long
 def test_the_log_of_a_job_that_has_just_ended_is_whole(client):
     for _ in range(8):
         job = client.submit(LastWords, workers=2, policy="fixed").id

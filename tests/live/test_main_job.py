@@ -49,6 +49,7 @@ def assert_same_bits(client, job, expected):
 
 
 @pytest.mark.parametrize("example", EXAMPLES)
+@pytest.mark.long
 def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(example, start_cluster, brake):
     """Growing, shrinking and growing again all work for everything that we ship."""
     params = {"example": example, "params": EXAMPLES[example], "brake": str(brake)}
@@ -87,6 +88,7 @@ def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client
     assert "block 5 cannot be moved or saved after iteration 4: state['steps'] is a set" in status.error
 
 
+@pytest.mark.story
 def test_large_blocks_move_and_are_restored_whole(client, brake):
     job = client.submit(f"{JOBS}:Bulky", {"brake": str(brake)}, workers=2, policy="fixed").id
     eventually(lambda: client.job(job).iteration)
@@ -98,6 +100,7 @@ def test_large_blocks_move_and_are_restored_whole(client, brake):
     assert assert_same_bits(client, job, ebbtide.run(paced.Bulky, "")).rollbacks == 1
 
 
+@pytest.mark.story
 def test_no_iteration_waits_for_a_boot(start_cluster, brake):
     params = {"example": "heat:Heat", "params": {"size": 32, "blocks": 16, "iterations": 10_000}, "brake": str(brake)}
     with start_cluster(cloud={"boot_s": [8, 8]}).client() as client:

@@ -64,6 +64,7 @@ def kill_a_worker(client, job):
 
 
 @pytest.mark.parametrize("folders", ["one", "each"])
+@pytest.mark.story
 def test_a_program_is_steered_through_a_rollback_and_a_suspension(shared_cluster, client, tmp_path, folders):
     write(tmp_path, {"solver.py": SOLVER, "system/controls": "first", "mesh": "coarse"})
     job = client.run(["python", "solver.py"], 2, directory=tmp_path, folders=folders).id

@@ -69,6 +69,7 @@ def test_the_traceback_of_a_failed_step_shows_only_the_jobs_own_code(client):
     assert error.count('File "') == 1 and "time.sleep(self.nap_s)" in error
 
 
+@pytest.mark.story
 def test_a_job_starts_from_another_and_outlives_its_files(start_cluster):
     cluster = start_cluster(speed=20)
     client = cluster.client()
@@ -285,6 +286,7 @@ def test_the_audit_accepts_a_fallback_from_a_damaged_checkpoint_unless_an_inject
     assert any("was to begin from setup" in complaint for complaint in audit(cluster.history).complaints)
 
 
+@pytest.mark.story
 def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
     job = submit(client, iterations=80, nap_s=0.05)
     reached = eventually(lambda: client.job(job).iteration)

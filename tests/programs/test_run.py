@@ -86,6 +86,7 @@ def contents(folder):
     return {path.relative_to(folder): describe(path) for path in folder.rglob("*") if KEPT_FOLDER not in path.parts}
 
 
+@pytest.mark.story
 def test_streams_status_and_directory_are_as_after_mpiexec(start, case):
     before = """mkdir -p old/deep was_folder ../meshes; ln -s ../meshes meshes; ln -s deck latest
         for name in deck gone was_file tool old/deep/a was_folder/b ../meshes/wing; do echo $name > $name; done"""
@@ -226,6 +227,7 @@ def test_what_the_job_replaces_or_removes_is_kept_and_that_is_no_failure(start, 
     assert "the job removed old, which stays" in err
 
 
+@pytest.mark.story
 def test_a_terminal_sees_a_rollback_and_a_pipe_does_not(start, client, job, go):
     ours, theirs = pty.openpty()
     process, seen = start(f"echo out; echo live >&2; {WAIT}", stderr=theirs), b""

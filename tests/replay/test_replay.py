@@ -45,6 +45,7 @@ def deployment_of(directory):
     )
 
 
+@pytest.mark.story
 def test_a_replay_resizes_a_job_and_reports_what_the_yardstick_can_score(tmp_path):
     # From iteration 5 the serial part dominates, and the workers are mostly idle.
     fading = job("fading", iterations=100, work_s=[[4, 8], [5, 0.4]], serial_s=1.5)

@@ -16,6 +16,8 @@ from tests.sim.owners import STORIES
 from tests.sim.ring import Ring
 from tests.sim.storm import PASSED_ON, play
 
+pytestmark = pytest.mark.long
+
 MOST_TRIES = 30
 FOUND_BUGS = (
     1870,

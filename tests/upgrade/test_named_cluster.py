@@ -9,6 +9,8 @@ import fcntl
 import tempfile
 from pathlib import Path
 
+import pytest
+
 from tests.conftest import run_command
 from tests.upgrade import test_stored_cluster as checks
 
@@ -22,6 +24,7 @@ def only_copy(stored, folder):
             yield cluster
 
 
+@pytest.mark.story
 def test_all_that_0_5_0_stored_opens_and_its_jobs_go_on(tmp_path):
     stored = checks.Stored("0.5.0")
     with only_copy(stored, tmp_path) as cluster, cluster.client() as client:

@@ -4,6 +4,7 @@ import json
 import re
 import time
 
+import pytest
 from playwright.sync_api import expect
 
 from ebbtide.cluster.services import SETTINGS
@@ -86,6 +87,7 @@ def test_it_works_over_tls(page, cluster, tmp_path):
         cluster.leader()
 
 
+@pytest.mark.story
 def test_a_job_at_fixed_size_costs_the_same_as_at_fixed_size(page, start_cluster, tmp_path):
     cluster = start_cluster(speed=5, tuning={"shortest_judged_s": 60 / 5})
     start_job(cluster, tmp_path)
