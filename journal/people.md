@@ -1,5 +1,7 @@
 # Tokens, rights and quotas for a team
 
+The jobs of ordinary users have since been [walled in](isolating-jobs.md).
+
 With one token, anybody could read or delete any job, or set the pool's cap to 1. [Owners by their own word](submitters.md) had ended only the mistakes.
 An owner now comes from the token, and that header and `EBBTIDE_USER` are gone.
 

@@ -8,6 +8,7 @@ history               the record that each process keeps for the audit
 service, work         how a service starts and ends; long computations that yield to an event loop
 tomlfile, userfiles   reading a user's settings, and replacing a user's file safely
 unsaved, continuing   paths that a job may change with no rollback; the command that continues a stopped job
+isolation, beneath    the rules for jobs that are not an operator's; opening a job's paths without following its links
 trouble               a cause with a kind, on which decisions rest
 text, old_names       pieces of messages; module names of earlier releases
 older_ranks           what a rank that holds an earlier release's code cannot use of this one

@@ -32,6 +32,7 @@ CLUSTER_FILE_KEYS = (
     "cloud.ec2.directory",
     "controllers",
     "stores",
+    "isolation",
     "tuning",
 )
 

@@ -15,7 +15,6 @@ from ebbtide.base.cluster_files import (
     CA_FILE,
     CHECKPOINTS,
     JOIN_FILE,
-    OURS,
     RECORD,
     RECORDS,
     SERVICE_MANIFEST,
@@ -269,7 +268,6 @@ class FolderWriter:
                 shared=self._shared,
                 unsaved=config.stores.unsaved,
                 isolation=config.isolation.hiding(
-                    *(self._root / name for name in OURS),
                     config.stores.etcd.key_file if config.stores.etcd else None,
                     provider.folder if isinstance(provider, SlurmSpec) else None,
                 ),

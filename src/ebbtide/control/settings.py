@@ -1,10 +1,12 @@
 """The controller's settings, which `python -m ebbtide.control SETTINGS.json` reads."""
 
+from pathlib import Path
 from typing import Final, Literal
 
 from msgspec import Struct, structs
 
 from ebbtide.base import unsaved as unsaved_paths
+from ebbtide.base.cluster_files import OURS, SERVICES
 from ebbtide.base.isolation import Isolation
 from ebbtide.cloud.registry import RegisteredSpec
 from ebbtide.model.lateness import SHORTEST_JUDGED_S
@@ -107,9 +109,11 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
     @property
     def whole_isolation(self) -> Isolation:
-        """Hides what these settings name, since those that an older release wrote have no `isolation`."""
+        """With the cluster's own files hidden. The controller's folder lies among the services of its directory."""
+        services = Path(self.authority).parent.parent
+        own = [services.parent / name for name in OURS] if services.name == SERVICES else []
         store = self.blobs.path if isinstance(self.blobs, DirectorySpec) else None
-        return self.isolation.hiding(self.authority, store, self.shared, self.history)
+        return self.isolation.hiding(*own, self.authority, store, self.shared, self.history)
 
 
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):

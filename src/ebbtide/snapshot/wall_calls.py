@@ -10,6 +10,7 @@ import os
 from fnmatch import fnmatchcase
 from functools import partial
 
+from ebbtide.base.unsaved import USUAL
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
@@ -24,7 +25,7 @@ _AT_SYMLINK_NOFOLLOW = 0x100
 _STAT_BYTES, _STATX_BYTES = 144, 256
 _READS = "open", "exec", "chdir", "connect", "inotify_add_watch", "statfs"  # how the names of those calls begin
 _QUESTIONS = "stat", "readlink", "access", "xattr"  # parts of such calls' names
-_LOCKS = "/tmp/.libxsmm.*"  # see `base.unsaved.USUAL`
+_IN_TMP = [pattern for pattern in USUAL if pattern.startswith("/tmp/")]
 
 
 def on_call(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], path: NamedPath) -> None:
@@ -81,7 +82,7 @@ def _at_home(tree: Tree, wall: Wall, host: str, flags: int) -> str | None:
             return f"{tree.view.home}/{name}{host.removeprefix(real)}"
     if flags & os.O_TMPFILE == os.O_TMPFILE and host in ("/tmp", "/var/tmp"):  # C's `tmpfile` ignores TMPDIR
         return f"{tree.view.home}/tmp"
-    return tree.view.home + host if fnmatchcase(host, _LOCKS) else None
+    return tree.view.home + host if any(fnmatchcase(host, one) for one in _IN_TMP) else None
 
 
 def _has_been_replaced(tree: Tree, place: str) -> bool:
