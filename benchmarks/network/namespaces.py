@@ -51,7 +51,7 @@ def cluster(
     slots: int = SLOTS,
     bucket: bool = True,
     cores: Sequence[Sequence[int]] = (),
-    shares_files: bool = False,
+    shares_files: bool = True,
     **config_fields: Any,
 ) -> Iterator[Cluster]:
     """Without a `bucket`, checkpoints go to a folder that every host sees. `cores` confines each host to its own."""

@@ -24,11 +24,11 @@ import os, sys, time
 import numpy as np
 from mpi4py import MPI
 
-world, (brake, outside) = MPI.COMM_WORLD, sys.argv[1:]
+world, brake = MPI.COMM_WORLD, sys.argv[1]
 ballast = np.arange(12 << 20) + world.rank
 while line := world.bcast(os.read(0, 4) if world.rank == 0 else None):
     if world.rank == int(line) % world.size:
-        with open("total") as old, open("next", "w") as new, open(outside, "a") as lines:
+        with open("total") as old, open("next", "w") as new, open("totals", "a") as lines:
             print(total := int(old.read()) + int(line), file=new)
             print(total, file=lines)
         os.replace("next", "total")
@@ -172,12 +172,12 @@ def test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is
 
 def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(start_scenario, tmp_path):
     (folder := tmp_path / "tally").mkdir()
-    outside, lines = tmp_path / "outside", "".join(f"{number:3}\n" for number in range(ITERATIONS))
+    lines = "".join(f"{number:3}\n" for number in range(ITERATIONS))
     for name, text in {"tally.py": TALLY, "total": "0", "input": lines}.items():
         (folder / name).write_text(text)
 
     def submit(client, _, brake):
-        command = [sys.executable, "tally.py", brake, outside]
+        command = [sys.executable, "tally.py", brake]
         return client.run(command, 3, directory=folder, stdin=folder / "input", policy="fixed").id
 
     scenario = start_scenario(plan=SimpleNamespace(submit=submit), **POOL)
@@ -200,7 +200,8 @@ def test_a_program_that_goes_back_to_its_copy_reads_and_writes_each_line_once(st
     totals = [str(number * (number + 1) // 2) for number in range(ITERATIONS)]
     assert "".join(line.text for line in client.logs(scenario.job) if line.rank == 0).split() == totals
     client.save_files(scenario.job, tmp_path / "files")
-    assert (tmp_path / "files" / "total").read_text().split() == totals[-1:] and outside.read_text().split() == totals
+    assert (tmp_path / "files" / "total").read_text().split() == totals[-1:]
+    assert (tmp_path / "files" / "totals").read_text().split() == totals
     scenario.cluster.down()
     assert audit(scenario.cluster.history).complaints == []
     for forge, check in FORGERIES.items():

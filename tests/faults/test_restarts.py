@@ -1,10 +1,12 @@
-"""A job that starts again to write a common log whole, and is then disturbed again."""
+"""A job that starts again, since its checkpoints have lost their ranks' images, and is then disturbed again."""
+
+import time
 
 from ebbtide.base.history import History
 from ebbtide.lab.audit import audit
 from tests.campaign.injector import Injector
 from tests.campaign.run import crashes
-from tests.conftest import eventually
+from tests.conftest import eventually, globbed
 
 JOB = """
 import os, time
@@ -12,8 +14,8 @@ import ebbtide
 
 class Counts(ebbtide.Job):
     blocks = 2
-    def __init__(self, brake, cue):
-        self.brake, self.cue = brake, cue
+    def __init__(self, brake):
+        self.brake = brake
     def setup(self, block):
         self.numbers = (n for n in range(10**6))
         return {"total": 0}
@@ -24,9 +26,6 @@ class Counts(ebbtide.Job):
         with open("log.txt", "a") as log:
             print(block.index, block.iteration, file=log)
         block.Barrier()
-        if block.iteration % 20 == 0 and os.path.exists(self.cue):
-            with open("log.txt") as log:
-                log.read()
         return block.iteration == 3999
     def result(self, block, state):
         return state["total"]
@@ -39,15 +38,18 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
     cluster = start_cluster(speed=10)
     injector = Injector(cluster, History("injector", cluster.history))
     with cluster.client() as client:
-        params = {"brake": str(brake), "cue": str(cue := tmp_path / "cue")}
+        params = {"brake": str(brake)}
         job = client.submit(f"{tmp_path}/counts.py:Counts", params, workers=2, policy="fixed").id
         eventually(lambda: (client.job(job).saved or 0) > 100)
+        client.suspend(job)
+        eventually(lambda: client.job(job).state == "suspended")
         published = client.outputs(job)
-        cue.touch()
-        eventually(lambda: injector.recorded("controller", "set_aside"))
-        attempt = (status := client.job(job)).term
-        assert status.rollbacks == 2
-        assert (status.saved or 0) < 100 and client.state(job, 0)["total"] > sum(range(100))
+        for path in globbed(cluster.directory, f"checkpoints/jobs/{job}*/written/*"):
+            path.unlink()
+        injector.record("damage_checkpoint", time.time(), None, jobs=[job])
+        client.resume(job)
+        anew = eventually(lambda: [one for one in injector.recorded("controller", "term") if one["restore"] is None])
+        attempt = anew[-1]["term"]
 
         eventually(
             lambda: [
@@ -57,6 +59,7 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
                 if one["term"] == attempt
             ]
         )
+        rollbacks = client.job(job).rollbacks
         worker = next(task for task in client.seats(job) if task.role == "worker")
         assert injector.task("kill_worker", job, worker)
         eventually(lambda: client.job(job).term > attempt)
@@ -64,7 +67,7 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
 
         brake.unlink()
         assert client.wait(job, 120).state == "completed" and client.result(job) == sum(range(4000))
-        assert client.job(job).rollbacks == 3
+        assert client.job(job).rollbacks == rollbacks + 1
         outputs = client.outputs(job)
         (log,) = client.save_files(job, tmp_path / "fetched")
     assert sorted(log.read_text().splitlines()) == sorted(f"{block} {n}" for n in range(4000) for block in range(2))

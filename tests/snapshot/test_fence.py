@@ -1,5 +1,6 @@
 """A rank changes only its own folders and its unsaved paths, on every kind of host."""
 
+import asyncio
 import os
 import shlex
 import subprocess
@@ -11,6 +12,7 @@ from msgspec import structs
 
 from ebbtide.base import unsaved
 from ebbtide.snapshot import fence
+from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.ptrace import syscall
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
@@ -183,6 +185,25 @@ async def moved_with_open_files():
             await run.restore(*saved)
             printed, log = await run.finish(), Path(top, "loose/logs/log")
             return printed, log.read_text()
+
+
+async def restored_after_a_new_input_has_changed():
+    with tempfile.TemporaryDirectory(dir="/tmp") as top:
+        subprocess.run(LAYOUT, shell=True, cwd=top, check=True)
+        script = "echo started; until [ -s $F/late ]; do sleep .01; done; exec 3< $F/late; echo ready; exec sleep 300"
+        async with Fenced(top, script) as run:
+            await run.until_printed(b"started")
+            await asyncio.sleep(0.02)  # longer than a tick of the clock that dates files
+            Path(top, "far/late").write_text("first")
+            await run.until_printed()
+            saved = await run.save()
+            Path(top, "far/late").write_text("other")
+            with pytest.raises(Unfit, match="far/late"):
+                await run.restore(*saved)
+
+
+def test_an_open_input_is_checked_at_a_restore_even_if_it_is_newer_than_the_job():
+    HOSTS["root"].run(restored_after_a_new_input_has_changed)
 
 
 def test_a_rank_moves_with_an_input_that_it_has_opened_to_write_and_with_an_unsaved_log(host):

@@ -1,5 +1,6 @@
 """Commands that show jobs: list, status, explain and ranks."""
 
+import shlex
 from typing import get_args
 
 import click
@@ -200,6 +201,8 @@ def _print_status(job: api.JobStatus) -> None:
             ("Time", f"{output.duration(job.time_s)} ({baseline})" if job.time_s else None),
             ("Reference", output.reference(limits)),
             ("Lateness", job.late),
+            ("Folders", job.spec.folders or ("read-only: the cluster has no shared one" if job.is_read_only else None)),
+            ("Unsaved", shlex.join(job.spec.unsaved) or None),
             ("Time limit", None if limits.max_time_s is None else output.duration(limits.max_time_s)),
             ("Cost limit", None if limits.max_cost is None else f"{limits.max_cost:g} machine-minutes"),
             ("Cost", f"{job.machine_minutes:.2f} machine-minutes{compared}"),

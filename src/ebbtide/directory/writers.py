@@ -5,7 +5,9 @@ In one directory they would overwrite each other's. This check can go in the rel
 """
 
 import os
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import xxhash
@@ -13,7 +15,7 @@ import xxhash
 from ebbtide.base.continuing import go_on_with
 from ebbtide.base.unsaved import as_pattern
 from ebbtide.directory.errors import CannotKeepFiles
-from ebbtide.snapshot.file_events import FileEvent, Remove, Rename, Write
+from ebbtide.snapshot.file_events import END, Create, FileEvent, Remove, Rename, Write
 
 _SEVERAL = "+"
 
@@ -27,28 +29,47 @@ class Writers:
     def __init__(self, notes: Path, job: str, block: int, cwd: str) -> None:
         notes.mkdir(exist_ok=True)
         self._notes, self._job, self._block, self._cwd = notes, job, block, cwd
-        self._noted: dict[str, int] = {}  # the first writer of each name that this block has written
+        self._noted: set[str] = set()  # the names that this block has written since it last opened them
 
-    def before(self, event: FileEvent) -> None:
+    def before(self, event: FileEvent) -> list[Callable[[int], None]]:
+        """Returns what is to be done with the call's result."""
         match event:
+            case Create(path) | Write(path, _, 0, 0):  # an open, before which another block may have removed the note
+                self._noted.discard(path)
             case Write(path, _, start, end, append, unlinked=False) if start < end:
+                if end == END:
+                    self._noted.discard(path)
                 self._note(path)
                 if not append:
                     self._check(path)
             case Rename(old, new):
                 self._check(old)
+                self._noted.discard(new)
                 self._note(new)
                 self._check(new)
+                return [partial(self._forget, old)]
             case Remove(path):
                 self._check(path)
+                return [partial(self._forget, path)]
+        return []
+
+    def _forget(self, path: str, result: int) -> None:
+        """A name that is gone is free for any block, and a job that makes millions leaves no note of each."""
+        if not os.path.lexists(path):
+            self._noted.discard(path)
+            with suppress(FileNotFoundError):
+                os.unlink(self._note_of(path))
 
     def _note(self, path: str) -> None:
         if path not in self._noted:
             with suppress(FileExistsError):
                 os.symlink(str(self._block), self._note_of(path))
-            if (first := self._noted.setdefault(path, int(os.readlink(self._note_of(path))))) != self._block:
-                with suppress(FileExistsError):
-                    os.symlink(f"{first} and {self._block}", self._note_of(path) + _SEVERAL)
+            with suppress(FileNotFoundError):  # another block has just removed the name, or the tree is gone
+                first = int(os.readlink(self._note_of(path)))
+                self._noted.add(path)
+                if first != self._block:
+                    with suppress(FileExistsError):
+                        os.symlink(f"{first} and {self._block}", self._note_of(path) + _SEVERAL)
 
     def _check(self, path: str) -> None:
         with suppress(FileNotFoundError):

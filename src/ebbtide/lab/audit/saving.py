@@ -22,7 +22,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
     last_to_run = 1  # the newest attempt that has had tasks
     stopped = None  # the same, if a stop may have ended it. Only then may a resume find one of its checkpoints.
     last: Event | None = record.origin
-    causes = {"older_release"}  # for which the job may yet start again
+    causes = {"older_release", "file_in_parts"}  # for which it may yet start again; the second in older histories
     _judge_copies(checks, job, record)
     for event in record.events:
         match event["e"]:
@@ -37,7 +37,7 @@ def judge_record(checks: Checks, job: str, record: JobRecord, damaged: bool, res
                 checks["rollback"].expect(event["key"] in record.saved, "job %s found what it never saved", job)
                 last = event
             case "set_aside":
-                # The cause cannot recur, since the checkpoints of the new run are of this release.
+                # No cause can recur, since the checkpoints of the new run are of this release.
                 is_due = event.get("why") in causes
                 checks["rollback"].expect(is_due, "job %s started again, with no new cause", job)
                 causes.discard(event.get("why"))
