@@ -11,9 +11,10 @@ import pytest
 from msgspec import structs
 
 from ebbtide.cloud.hosts.messages import host_of
+from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.launcher import interface, resident
 from ebbtide.launcher.ranks import ProcessRanks
-from ebbtide.protocol.control import Broken, TaskOrder
+from ebbtide.protocol.control import Broken, LaunchSpec, TaskOrder
 from ebbtide.runtime.worker import rank_setup
 from tests.control.standins import StandInAgent
 from tests.control.test_own_hosts import Rack
@@ -142,10 +143,10 @@ def test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed():
 
 
 def test_an_untraced_host_needs_no_shared_folder():
-    launch = SimpleNamespace(spec=SimpleNamespace(program=None, entry="job.py:Job"), shared=None, code_key="")
+    launch = LaunchSpec(JobSpec("job", "job.py:Job", {}, 2, Limits(1, 1, 2), "fixed"), None, None, "", "")
     context = SimpleNamespace(launch=launch, order=TaskOrder("j", 1, 0, "worker"), code=Path(), scratch=Path())
     site = rank_setup._site(context, is_traced=False)
-    assert site.mode != "shared" or site.shared
+    assert site.shared and not site.is_read_only
 
 
 async def test_a_host_that_lacks_a_programs_python_ends_only_the_attempt(monkeypatch, tmp_path):

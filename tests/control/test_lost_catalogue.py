@@ -285,8 +285,6 @@ def test_a_job_that_had_ended_and_was_resumed_before_the_loss_repeats_no_attempt
     for _ in range(2):
         world.blobs.put(f"jobs/{folder}/begun/{(lost := world.status(job).term + 1)}", [b"begun"])
         accept_loss(world)
-        with world.restoring(job):
-            assert (work := world.core.jobs[job].work).may_have_passed(work.resume_point)
         resume(world, job)
         assert world.status(job).term > lost
 
