@@ -5,6 +5,7 @@ import pty
 import re
 import signal
 import subprocess
+import sys
 from subprocess import DEVNULL, PIPE
 
 import pytest
@@ -88,6 +89,35 @@ def test_files_appear_while_the_job_runs_and_an_edit_is_named_once(start, job, c
     assert (process.wait(PATIENCE_S), (case / "deck").read_text()) == (0, "newest")
     assert re.findall("`(ebbtide put.*)`", said.read_text()) == [f"ebbtide put {job} deck"]
     assert set(os.listdir(case)) == {"deck", "log", "last.0", f"step.{(case / 'last.0').read_text().strip()}"}
+
+
+def test_a_run_can_be_submitted_while_another_syncs_the_same_directory(start, cluster, client, job, case, go):
+    """The second one's packing lasts until the first job has saved three times."""
+    start(COUNT, stdout=DEVNULL, stderr=DEVNULL)
+    eventually((case / "log").exists, PATIENCE_S)
+    script = f"""if True:
+        from ebbtide.cli import main
+        from ebbtide.client import Client
+        from ebbtide.job.loading import shipping
+        read_again, saves, client = shipping._crc_of, set(), Client.connect()
+        def read_later(path):
+            while len(saves) < 4:
+                saves.add(client.job({job!r}, wait_s=0.1).saved)
+            return read_again(path)
+        shipping._crc_of = read_later
+        main.main()"""
+    command, variables = (
+        [sys.executable, "-c", script, "run", "-n", "1", "true"],
+        {"EBBTIDE_CLUSTER": cluster.directory},
+    )
+    subprocess.run(command, cwd=case, env=os.environ | variables, stdin=DEVNULL, check=True, timeout=PATIENCE_S)
+
+
+def test_a_home_that_cannot_be_written_costs_only_the_memory_of_what_was_delivered(start, case, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", os.devnull)
+    out = (process := start("echo 1 | tee out")).communicate(timeout=PATIENCE_S)[0]
+    assert (process.returncode, out, (case / "out").read_text()) == (0, b"1\n", "1\n")
+    assert b"begins at its start" in start().communicate(timeout=PATIENCE_S)[1]
 
 
 def test_two_runs_that_write_one_log_both_succeed_and_keep_little(start, client, case, go, tmp_path):

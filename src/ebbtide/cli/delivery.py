@@ -6,13 +6,12 @@ import os
 import socket
 import subprocess
 import sys
-import time
 from contextlib import suppress
 
 from ebbtide.cli import writer
 from ebbtide.cli.writer import ORDER, RECORD
 from ebbtide.client import ClientError
-from ebbtide.client.state import state_file
+from ebbtide.client.state import state_file, wait_for_lock
 from ebbtide.protocol import api
 
 TURN_S = 10.0  # the wait for the writer of a command that has just been killed
@@ -26,9 +25,7 @@ class Delivery:
     def __init__(self, job: api.JobStatus, takes_up: bool) -> None:
         """Unless it `takes_up` an earlier command's work, it begins again."""
         self._file = os.open(state_file(job, "output"), os.O_RDWR | os.O_CREAT, 0o600)
-        deadline = time.monotonic() + TURN_S * takes_up
-        while not (is_locked := _lock(self._file)) and time.monotonic() < deadline:
-            time.sleep(0.05)
+        is_locked = wait_for_lock(lambda: fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB), TURN_S * takes_up)
         if takes_up and not is_locked:
             raise ClientError(f"another command is attached to {job.id}; `ebbtide logs -f {job.id}` shows its output")
         if not is_locked:  # a repeat of a submission gets all the output too, beside the first
@@ -82,10 +79,3 @@ class Delivery:
     def _record_the_rest(self) -> None:
         with suppress(OSError):
             os.pwrite(self._file, RECORD.pack(self._has_files, self._remarked_us), 0)
-
-
-def _lock(descriptor: int) -> bool:
-    with suppress(BlockingIOError):
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        return True
-    return False

@@ -12,6 +12,7 @@ from typing import Any
 import click
 
 from ebbtide.base import userfiles
+from ebbtide.base.text import some_of
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
@@ -81,8 +82,7 @@ def remark_on_files(client: Client, job: str) -> None:
 
 
 def _some(names: Sequence[object]) -> str:
-    more = f" and {len(names) - NAMED_FILES} more" if len(names) > NAMED_FILES else ""
-    return output.one_line(", ".join(map(str, names[:NAMED_FILES]))) + more
+    return output.one_line(some_of([str(name) for name in names], NAMED_FILES))
 
 
 def _remark_on_arrays(client: Client, job: str) -> None:

@@ -22,6 +22,7 @@ from ebbtide.cli.standard_input import may_never_end, standard_input
 from ebbtide.cli.stop_signals import Signalled, StopSignals
 from ebbtide.cli.submit import job_options, running_user_code, submit_array
 from ebbtide.client import Client, UnreachableError
+from ebbtide.client.state import taking_turns
 
 if TYPE_CHECKING:
     from ebbtide.job.loading.whole_folder import Plan
@@ -59,7 +60,8 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     click.get_current_context().with_resource(signals.handled())
     try:
         streams_input = not parsable and may_never_end()
-        with nullcontext() if streams_input else standard_input() as stdin, running_user_code():
+        turn = taking_turns(Path.cwd(), is_shipping=True)
+        with nullcontext() if streams_input else standard_input() as stdin, turn, running_user_code():
             config = JobConfig(stdin=stdin, **given)
             submission = prepare(config, planning=partial(_noting_versions, inputs))
             may_have_made_it = status_if_any(client, client.job_id(key)) is None
