@@ -37,5 +37,6 @@ The number of ranks is never taken from a host file or a count of cores. Unknown
 | --- | --- |
 | OpenFOAM 2412's `Allrun-parallel` for the cavity of `pisoFoam`, unchanged, on two subdomains | It makes five launches, and moves folders between them. All 14,000 files were those of a plain run, but for the eight logs. It took 158 s against 24, in one run on a busy host: the case writes thousands of tiny files, which each launch journals, ships or syncs. |
 | A Slurm script for LAMMPS on Open MPI, which resets `PATH` and calls `mpirun` with five flags, and `srun` with its input redirected | Both dumps had the bits of a plain run. It took 6.6 s. |
+| Snakemake, with the wrappers on `PATH` and three steps at once | All were right, with a shadow folder each and in one folder. Nextflow was not tried. |
 
 One run of the first was spoilt by an upgrade of the checkout under it. Its launcher failed after the job had completed, and the script was stopped, where it would have gone on without that job's files.

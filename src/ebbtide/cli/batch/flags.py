@@ -21,7 +21,7 @@ class Meaning(enum.Enum):
     VARIABLE_AND_VALUE = enum.auto()  # NAME VALUE or NAME=VALUE
     EXPORT = enum.auto()  # Slurm's list of variables
     MCA = enum.auto()  # an Open MPI parameter and its value
-    VERSION = enum.auto()
+    VERSION = enum.auto()  # or help, for which the launcher likewise only says what it is
     HOSTS = enum.auto()  # is ignored, but would give the number of ranks if nothing else does
     IGNORED_WITH_VALUE = enum.auto()
     IGNORED = enum.auto()  # any value follows an equals sign
@@ -46,7 +46,7 @@ MPIEXEC = _table(
         Meaning.VARIABLE: "x",
         Meaning.VARIABLE_AND_VALUE: "genv env",
         Meaning.MCA: "mca gmca prtemca pmixmca",
-        Meaning.VERSION: "V version",
+        Meaning.VERSION: "V version h help",
         Meaning.HOSTS: "H host hosts f hostfile machinefile machine rf rankfile npersocket",
         Meaning.IGNORED_WITH_VALUE: "bind-to binding map-by rank-by membind cpu-set cpu-list cpus-per-proc "
         "cpus-per-rank prefix launcher launcher-exec bootstrap rmk iface",
@@ -70,7 +70,7 @@ SRUN = _table(
         Meaning.TIME: "-t --time",
         Meaning.FOLDER: "-D --chdir",
         Meaning.EXPORT: "--export",
-        Meaning.VERSION: "-V --version",
+        Meaning.VERSION: "-V --version -h --help",
         Meaning.HOSTS: "-w --nodelist -F --nodefile --ntasks-per-socket --ntasks-per-core",
         Meaning.IGNORED_WITH_VALUE: "--mpi --cpu-bind --cpu_bind --mem-bind --mem_bind -m --distribution --hint "
         "--threads-per-core --mem --mem-per-cpu -p --partition -A --account -q --qos -C --constraint -x --exclude "

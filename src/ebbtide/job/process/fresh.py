@@ -13,7 +13,7 @@ import socket
 import subprocess
 import sys
 import traceback
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from os import _exit as exit_at_once  # `crashes.record_in` wraps `os._exit`
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -31,12 +31,10 @@ T = TypeVar("T")
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
 
 
-def call(
-    function: Callable[[], T], code_folder: Path, variables: Mapping[str, str] = {}, python: str = sys.executable
-) -> T:
+def call(function: Callable[[], T], code_folder: Path) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
-    A stack names files from `code_folder`. `variables` are added to the process's environment.
+    A stack names files from `code_folder`.
     """
     if _NESTED in os.environ:
         raise JobError('importing the job\'s file submits or runs a job; put that under `if __name__ == "__main__":`')
@@ -45,7 +43,7 @@ def call(
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record.file, variables, python)
+        status = _run(exchange.fileno(), record.file)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -56,16 +54,16 @@ def call(
     return result
 
 
-def _run(exchange: int, record: int, variables: Mapping[str, str], python: str) -> int:
+def _run(exchange: int, record: int) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     files = (theirs.fileno(), exchange, record)
     with theirs:
         process = subprocess.Popen(
-            [python, "-P", "-m", __name__, *map(str, files)],
+            [sys.executable, "-P", "-m", __name__, *map(str, files)],
             stdin=subprocess.DEVNULL,
             stdout=2,  # what the job prints must not mix with what scripts read
-            env=os.environ | variables | ENVIRONMENT | {_NESTED: "1"},
+            env=os.environ | ENVIRONMENT | {_NESTED: "1"},
             pass_fds=files,
         )
     with process, ours:
