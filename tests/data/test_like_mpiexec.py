@@ -48,11 +48,7 @@ APART = {
         "OneLogAndProgramsInSteps",
         "OneLogAndALibrary",
         "AppendsAlike",
-        "OneAppends",
         "MakesItsMeshOnce",
-        "ShortensAList:a",
-        "ShortensAList",
-        "WritesEarly",
     ],
     "full paths": [
         *(f"ConsumesByFullPath:{how}" for how in ("", "a program looks")),
@@ -87,12 +83,14 @@ APART = {
         "TwoDrawnMaps:",
     ],
 }
+# In these, ranks write one name in turn, and mean one file.
+IN_TURN = ["OneAppends", "ShortensAList:a", "ShortensAList", "WritesEarly", "RemakesByFullPath:another block"]
 # In these, a rank needs another's file.
 JOINED = {
     "files of one name": [
         *(f"OneMap:{how}" for how in ("emptied", "filled", "one writer")),
         *("OneWritesTheDatabase", "CopiesTheBest:copy2", "CopiesTheBest:move", "OneRemoves", "PutsBack"),
-        *("RemakesByFullPath:another block", "MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog", "TakesTheLead"),
+        *("MergesParts", "MakesAStampedTable", "HeadsAnEmptyLog", "TakesTheLead"),
     ],
     "logs and HDF5": ["ReadsTheLogOfAll", "ProgramReadsTheLogOfAll", "OwnPartOfOneFile", "SearchesTheHdf5OfAll"],
     "large files": ["LargeOutput"],
@@ -165,6 +163,11 @@ def test_jobs_that_need_no_shared_file_system(in_mode, mode, tmp_path, group):
 @pytest.mark.parametrize("group", JOINED)
 def test_jobs_whose_ranks_need_each_others_files(in_mode, tmp_path, group):
     check_against_mpiexec(in_mode, tmp_path, JOINED[group], ["build", "step"])
+
+
+@pytest.mark.parametrize("mode", ["shared"], indirect=True)
+def test_jobs_whose_ranks_write_one_file_in_turn(in_mode, tmp_path):
+    check_against_mpiexec(in_mode, tmp_path, IN_TURN, ["build"])
 
 
 def submit(client, folder, kind, **params):

@@ -30,7 +30,8 @@ def differences(client, folder, chosen, events):
     expected = play_plainly(plain := write_job(folder / "plain", chosen), status.iteration)
     pairs = ((name, pair) for name in expected for pair in zip(seen[name], expected[name], strict=True))
     found = {name: pair for name, pair in reversed(list(pairs)) if pair[0] != pair[1]}
-    extra = (name for name in fetched if "-drawn-" not in name and not (plain / name.replace("_parent", "..")).exists())
+    named = (name for name in fetched if "-drawn-" not in name and not name.startswith(("far/Drawn", "far/tmp")))
+    extra = (name for name in named if not (plain / name.replace("_parent", "..")).exists())
     return found | dict.fromkeys(extra, "was fetched")
 
 

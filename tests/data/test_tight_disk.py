@@ -18,6 +18,8 @@ from tests.data.common_files import (
 from tests.data.rig import disturb, save_again
 from tests.small_disk import SmallDisk, may_mount
 
+ON_ONE_MACHINE = {"workers": 1, "policy": "fixed", "folders": "each"}  # so that the files lie on its disk
+
 
 def machines_disk(cluster):
     return SmallDisk(cluster.directory / "services/cloud/data/machines", 60)
@@ -25,7 +27,7 @@ def machines_disk(cluster):
 
 def end_on_a_full_disk(cluster, client, folder, how, kind=BufferedLog):
     disk = machines_disk(cluster)
-    job = client.submit(kind, {"until": str(folder / "until"), "how": how}, workers=1, policy="fixed").id
+    job = client.submit(kind, {"until": str(folder / "until"), "how": how}, **ON_ONE_MACHINE).id
     disturb(client, job, ())
     disk.fill()
     (folder / "until").touch()
@@ -61,7 +63,7 @@ def test_a_sparse_file_is_not_what_has_filled_the_disk(cluster, client, tmp_path
 def test_files_that_each_step_rewrites_are_saved_with_no_room_for_a_copy(start_cluster, tmp_path):
     machines_disk(cluster := start_cluster(tuning={"save_every_s": 0.3}))
     with cluster.client() as client:
-        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, **ON_ONE_MACHINE).id
         disturb(client, job, [lambda: save_again(client, job)] * 2)
         client.cancel(job)
         status = client.wait(job, 100)
@@ -74,7 +76,7 @@ def test_files_that_each_step_rewrites_are_saved_with_no_room_for_a_copy(start_c
 def test_a_job_that_fills_its_own_disk_does_not_try_other_machines(cluster, client, tmp_path):
     disk = machines_disk(cluster)
     for how in "only a log", "buffers too":
-        job = client.submit(FillsItsDisk, {"until": str(tmp_path), "how": how}, workers=1, policy="fixed").id
+        job = client.submit(FillsItsDisk, {"until": str(tmp_path), "how": how}, **ON_ONE_MACHINE).id
         status = client.wait(job, 100)
         assert (status.state, status.rollbacks) == ("failed", 0) and "debug.log is full" in status.error
         eventually(lambda: not found_under(disk.folder, "debug.log"))
@@ -84,7 +86,7 @@ def test_a_job_that_fills_its_own_disk_does_not_try_other_machines(cluster, clie
 def test_a_job_that_must_wait_for_the_store_says_why(start_cluster, tmp_path):
     machines_disk(cluster := start_cluster(tuning={"save_every_s": 600}))
     with cluster.client() as client:
-        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        job = client.submit(RewritesFields, {"until": str(tmp_path / "until")}, **ON_ONE_MACHINE).id
         disturb(client, job, ())
         away = (store := cluster.directory / "checkpoints").rename(cluster.directory / "away")
         try:
@@ -97,7 +99,7 @@ def test_a_job_that_must_wait_for_the_store_says_why(start_cluster, tmp_path):
 @may_mount
 def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster, client, tmp_path):
     disk = machines_disk(cluster)
-    job = client.submit(LargeAndLogsItsEnd, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+    job = client.submit(LargeAndLogsItsEnd, {"until": str(tmp_path / "until")}, **ON_ONE_MACHINE).id
     disturb(client, job, ())
     disk.fill()
     (tmp_path / "until").touch()
@@ -112,7 +114,7 @@ def test_a_job_with_large_files_does_not_complete_with_its_log_cut_short(cluster
 def test_a_job_waits_for_room_for_its_temporary_files_at_a_restore(cluster, tmp_path):
     disk = machines_disk(cluster)
     with cluster.client() as client:
-        job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, workers=1, policy="fixed").id
+        job = client.submit(TemporaryTable, {"until": str(tmp_path / "until")}, **ON_ONE_MACHINE).id
         disturb(client, job, ())
         client.suspend(job)
         eventually(lambda: client.job(job).state == "suspended" and not found_under(disk.folder, "table"), 100)
