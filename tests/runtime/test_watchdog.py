@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.protocol.peer import Blocked, Done, Epoch, Listening
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
-from ebbtide.runtime.coordinator.watchdog import Stall, Watchdog
+from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
 
 
 def test_short_iterations_are_not_probed_until_one_goes_quiet():
@@ -73,3 +73,16 @@ def test_undelivered_messages_are_not_the_jobs_fault_however_short_its_stall_s()
         for task in (0, 1):
             watchdog.answered(task, Blocked(watchdog.probe_id, 1, 0, []))
     assert finding.blame == "machine"
+
+
+@pytest.mark.parametrize("answers", [False, True])
+def test_a_deadlock_is_not_declared_from_the_old_counts_of_a_worker_that_has_gone_on(answers):
+    """Worker 0 has a message of worker 1's next round. If that one is silent, another may still be on its way."""
+    current, watchdog = Round(EpochLayout(Epoch(0, 0, [0, 1], 9))), Watchdog(0.0, stall_s=600)
+    current.dones[1], found = Done(0, 0, False, b"", 1, 1), []
+    for now in range(1, 20):
+        watchdog.answered(0, Blocked(watchdog.probe_id, 1, 1, ["rank 0 waits"]))
+        if answers:
+            watchdog.answered(1, Blocked(watchdog.probe_id, 1, 1, []))
+        found.append(watchdog.tick(now, current, iteration_s=0.1))
+    assert any(isinstance(one, Deadlock) for one in found) == answers

@@ -176,13 +176,15 @@ class Watchdog:
             counts = {task: (answer.sent, answer.received) for task, answer in (current.dones | answers).items()}
         if counts and counts == self._before:
             have_arrived = sum(sent - received for sent, received in counts.values()) == 0
-            if have_arrived and self._silence.present_s >= self._deadlock_s:
+            # A `Done` lacks what its worker has sent in the next round, which could cancel out a message on its way.
+            all_answer = len(answers) == len(counts)
+            if have_arrived and all_answer and self._silence.present_s >= self._deadlock_s:
                 waits = [wait for _, answer in sorted(answers.items()) for wait in answer.waits][:12]
                 if current.dones:
                     waits.append(f"the blocks of {len(current.dones)} workers have finished the iteration")
                 return Deadlock(waits)
             received_bytes = sum(answer.received_bytes for answer in answers.values())
-            if received_bytes != self._bytes_before:
+            if received_bytes != self._bytes_before or (have_arrived and not all_answer):
                 self._bytes_before, self._still_s = received_bytes, 0.0
             elif all(self._listening.get(task) == self.probe_id for task in current.dones):
                 self._still_s += passed_s
