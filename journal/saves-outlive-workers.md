@@ -37,14 +37,26 @@ A test compares every attribute of the two coordinators at a succession, on cloc
 
 - Once a successor is named, the old coordinator must not store a manifest, so it ignored parts, which workers repeat to the successor. Seed 51045 of the simulation then hung: the job ended in the very iteration before the successor would have taken over. The old coordinator now keeps those parts.
 - While the field-by-field list was being replaced, the line for a job's edits was dropped by mistake. That is the same bug again, and the reason for the comparing test.
+- The first run of the spot waves with all this still had four jobs unsaved. Three saves were given up, because boots had put the move into the last quarter of the notice, and the old rule then fired before any heir could be sent anything. A departing worker now has 3 s.
+- In that run the first save ended only at 319 s. By our reading, workers gave up waiting for the first worker's base image, which came after its 66 MiB of state, and then each stored its own libraries. The base now comes before the states. With both changes, the first save ended at 245 s.
 
 ## Results
 
-The first trial now has 31 s at risk at most, and the second has no rollback.
+One run each, on four cores of a busy host.
+
+| trial | before | after |
+| --- | --- | --- |
+| The coordinator's machine is preempted: the most work at risk | 80 s and rising | 31 s |
+| Notice on two machines | a rollback | none |
+| Spot waves: jobs that never saved | four of five | none; all had saved by 271 s, and no save was given up |
+| Spot waves: work lost when a third of the machines vanish | all 330 s, in two jobs | 0, 10, 10, 25 and 337 s |
+
+The aim was to lose at most one round of the store, about 260 s here, and **that is missed**. One job lost both holders of a rank, and went back to its first save. That save was of second 11, since all five began together and
+shared the store until they ended together. To meet the aim, jobs must take turns, each capturing its ranks only when its turn comes, and the store must be kept busy. Today a job with copies takes a tenth of its time at most.
 
 ## What it does not do
 
 - A machine that vanishes still ends the attempt, and the save with it. Fast copies cover that, unless both holders of a rank vanish together.
 - The first step cannot be passed on, since the files are read from the worker's own tree. If it is still being stored with a quarter of the notice left, the save is given up, as before.
 - An heir that lacks a file which the ranks map, and which the store lacks too, cannot finish the upload. That save is given up, and the next is made by the members.
-- Jobs do not take turns at the store, so saves that begin together all end late.
+- Jobs do not take turns at the store, so saves that begin together all end late. A fixed number of turns would starve a fleet on S3, where each job is limited by its own links, so the number must follow the measured rate.
