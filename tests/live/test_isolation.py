@@ -156,6 +156,7 @@ def test_a_python_job_with_its_own_environment_is_saved_moved_and_resumed(connec
     (env / "lib").symlink_to(Path(sys.prefix, "lib"))
     (case / "writer.py").write_text(WRITER)
     (case / "shipped").touch()
+    case.chmod(0o555)  # as a site's common copy of the code may be
     erin, params = connect("erin"), {"table": str(site / "table"), "gate": str(gate := site / "common/python-gate")}
     job = erin.submit(f"{case}/writer.py:Job", params, workers=2, policy="fixed", python=env, folders="one").id
     disturb(erin, job)

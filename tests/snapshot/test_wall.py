@@ -13,7 +13,7 @@ from ebbtide.base.isolation import Isolation, give_to_account
 from ebbtide.snapshot import fence, wall, wall_calls
 from ebbtide.snapshot.errors import CannotGoOn, Unfit, Unsavable
 from ebbtide.snapshot.host import this_host
-from ebbtide.snapshot.setup import Mode
+from ebbtide.snapshot.setup import Mode, Withheld
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 
@@ -52,7 +52,7 @@ class Site:
 
     def run(self, script, programs=(), readable=()):
         isolation = Isolation([f"{self.top}/cluster"], [f"{self.top}/{name}" for name in readable])
-        programs = [f"{self.top}/{name}" for name in programs]
+        programs = [str(self.top / name) for name in programs]
         script = f"import ctypes, os, socket, subprocess, time\nTOP = {str(self.top)!r}\n{script}"
         return WalledRun("/usr/bin/python3", "-Ic", script, site=self, isolation=isolation, programs=programs)
 
@@ -103,7 +103,7 @@ def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
 
 
 async def with_own_python(scripts):
-    return await outcomes(scripts, programs=["env/bin/python", "home/bin/python", "cluster/bin/python"])
+    return await outcomes(scripts, programs=["env/bin/python", "home/bin/python", "cluster/bin/python", "/dev/stdout"])
 
 
 @pytest.mark.parametrize("name", ["root", "user"])
@@ -251,6 +251,23 @@ async def holding_a_removed_secret():
 
 def test_a_save_takes_no_file_that_the_rank_could_only_name():
     HOSTS["user_in_docker"].run(holding_a_removed_secret)
+
+
+async def placeholder_behind_a_link():
+    """The tracer makes the likeness of a placeholder in the rank's home, where the rank has put a link."""
+    with Site() as site:
+        script = (
+            f"os.symlink({Withheld('/deck').text!r}, 'deck'); os.symlink(TOP + '/cluster', '../withheld-files')\n"
+            "os.path.exists('deck')"
+        )
+        async with site.run(script) as run:
+            await run.rank.ended
+            return (site.top / "cluster/ebbtide-rank").exists()
+
+
+@pytest.mark.parametrize("name", ["root", "user"])
+def test_the_tracer_makes_nothing_through_a_ranks_link(name):
+    assert not HOSTS[name].run(placeholder_behind_a_link)
 
 
 async def replaced_input():

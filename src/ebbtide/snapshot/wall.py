@@ -81,8 +81,8 @@ class Wall:
     def _add_links(self, path: str, most: int = 8) -> None:
         """A link on the way to something that is opened may itself lie in a closed folder."""
         for step in filter(os.path.islink, (Path(path), *Path(path).parents) if most else ()):
-            link, text = step.parent.resolve() / step.name, os.readlink(step)
-            if not (self.place_of(str(link)) or self.hides(str(link))):
+            link, text = Path(os.path.realpath(step.parent), step.name), os.readlink(step)
+            if not (self.place_of(str(link)) or _is_in_any(str(link), {"/proc", *self._hidden})):
                 self.links[str(link)] = text
                 self.passages = dict.fromkeys(map(str, link.parents), False) | self.passages
             self._add_links(str(link.parent / text), most - 1)
@@ -96,8 +96,9 @@ def _own_install() -> list[str]:
 
 def _environments(program: str) -> list[str]:
     """The folder above the program's own, if it is one. A virtual environment's Python is a link into another."""
-    above = [Path(program).parent.resolve().parent, Path(program).resolve().parent.parent]
-    return [str(folder) for folder in above if any(glob.glob(mark, root_dir=folder) for mark in _ENVIRONMENT_MARKS)]
+    own = os.path.realpath(os.path.dirname(program)), os.path.dirname(os.path.realpath(program))
+    above = map(os.path.dirname, own)
+    return [folder for folder in above if any(glob.glob(mark, root_dir=folder) for mark in _ENVIRONMENT_MARKS)]
 
 
 def _is_private(path: str) -> bool:
