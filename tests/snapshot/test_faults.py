@@ -83,6 +83,7 @@ async def moves_under_fire(states, rounds, seed=0, kind=Run):
                         with suppress(Unsavable):  # until the tracer has heard of it
                             saved = await run.checkpoint()
                             break
+        await run.move()  # as before the first count, since a mould that was killed at its start has no descriptor
         assert await count_descriptors(run.rank) == descriptors
         assert await run.finish() == "right"
     assert not own_descendants()
