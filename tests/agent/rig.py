@@ -117,7 +117,7 @@ class Rig:
         archive, entry = bundles.bundle(self.write_probe(name, act, on_import, 4))
         key = f"jobs/{name}/code.zip"
         open_blobs(self.blobs).put(key, [archive])
-        job = JobSpec(name, entry, {}, 4, Limits(2, 1, 4), "fixed", folders="each", **spec)
+        job = JobSpec(name, entry, {}, 4, Limits(2, 1, 4), "fixed", **spec)
         identity = self.authority.issue(f"job-{name}")
         self.launch_specs[name] = LaunchSpec(job, identity, self.blobs, key, values.checksum([archive]))
 

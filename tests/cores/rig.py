@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import msgspec
+from msgspec import structs
 
 from ebbtide.base import linux
 from ebbtide.job import values
@@ -74,7 +75,7 @@ class SharedMachine(Rig):
 
     def launch(self, spec, archive, workers, claim, lag_s=0.0, **options):
         """`options` are fields of `LaunchSpec`."""
-        name = spec.name
+        name, spec = spec.name, structs.replace(spec, folders="each")  # since there is no shared folder
         open_blobs(self.blobs).put(key := f"jobs/{name}/code.zip", [archive])
         identity = self.authority.issue(f"job-{name}")
         self.launch_specs[name] = LaunchSpec(spec, identity, self.blobs, key, values.checksum([archive]), **options)
