@@ -8,6 +8,7 @@ from contextlib import suppress
 
 import pytest
 
+from ebbtide.snapshot import interrupted
 from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.setup import Mode
 from tests.docs.pages import ROOT
@@ -41,6 +42,31 @@ async def test_each_call_on_each_kind_of_descriptor_ends_as_in_a_plain_process(c
     assert bool(saves) == (cases == "savable")
 
 
+async def test_the_filter_for_timeouts_overwrites_no_rewritten_argument(monkeypatch):
+    """The filter is added while other threads run, and the kernel may have yet to read their paths and deadlines."""
+    heed_timeouts, seen = interrupted.heed_timeouts, []
+
+    def rewritten(tree):
+        return [task.read(task.scratch, 64) for task in tree.tasks.values() if task.scratch]
+
+    def heed_and_compare(tree, task):
+        before = rewritten(tree)
+        heed_timeouts(tree, task)
+        if task.process.heeds_timeouts:
+            seen.append((before, rewritten(tree)))
+
+    monkeypatch.setattr(interrupted, "heed_timeouts", heed_and_compare)
+    code = """
+import os, socket, struct
+os.stat(os.getcwd())
+socket.socket(socket.AF_UNIX).setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("2q", 1, 0))
+"""
+    async with Run(sys.executable, "-c", code, mode=Mode.PLAIN) as run:
+        await run.finish()
+    before, after = seen[0]
+    assert before and after == before
+
+
 async def test_a_terminals_timeout_ends_though_stops_come_more_often():
     code = "from tests.snapshot import blocking; print(blocking.terminal_read(0, 10), flush=True)"
     async with Run(sys.executable, "-c", code, env={"PYTHONPATH": str(ROOT)}) as run, asyncio.timeout(50):
@@ -59,17 +85,19 @@ async def test_mremap_moves_memory_from_before_a_save_together_with_memory_from_
         assert await run.finish() == "right"
 
 
-@pytest.mark.alone
 async def test_a_move_does_not_lengthen_a_usleep():
+    """On a busy host the move itself may outlast the sleep, which must then end with the move."""
     code = """
 import ctypes, time
-usleep, began = ctypes.CDLL(None).usleep, time.monotonic()
+usleep, began = ctypes.CDLL(None).usleep, time.time()
 print("ready", flush=True)
 usleep(6_000_000)
-print(time.monotonic() - began)
+print(began, time.time())
 """
     async with Run(sys.executable, "-c", code) as run:
         await run.until_printed()
         await asyncio.sleep(2)
         await run.move()
-        assert float(await run.finish()) < 7.5
+        moved = time.time()
+        began, ended = map(float, (await run.finish()).split())
+    assert began + 6 <= ended < max(began + 6, moved) + 1.5
