@@ -11,12 +11,14 @@ import subprocess
 import sys
 import tempfile
 import traceback
+from collections import Counter
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
 import pytest
 
+from ebbtide.client.sync.notes import Notes
 from ebbtide.snapshot.setup import Withheld
 from tests.programs.sync_rig import Rig, walk
 
@@ -66,14 +68,16 @@ def shown(top):
 
 
 def contents(top):
-    return {path.read_bytes() for path in walk(top) if stat.S_ISREG(path.lstat().st_mode)}
+    return Counter(path.read_bytes() for path in walk(top) if stat.S_ISREG(path.lstat().st_mode))
 
 
 def sync_until_killed(rig, occasion, calls):
-    """In a process that dies, with no clean-up, just before one of its calls on a file."""
+    """In a process that dies, with no clean-up, just before one of its calls on a file, or one of its notes."""
     if not (child := os.fork()):
         left = count(calls, -1)
-        sys.addaudithook(lambda event, _: event in CHANGES and not next(left) and os._exit(0))
+        sys.addaudithook(lambda event, _: event in {"note", *CHANGES} and not next(left) and os._exit(0))
+        update = Notes.update
+        Notes.update = lambda *given, **fields: (sys.audit("note"), update(*given, **fields))
         try:
             rig.sync(occasion)
         except BaseException:
@@ -91,7 +95,7 @@ def one_run(top, seed):
     for _ in range(14):
         change([case], draw, far, b"user")
     subprocess.run(["cp", "-a", case, plain], check=True)
-    rig, users, strangers = Rig(case, "*.ignored"), contents(case), shown(far)
+    rig, users, strangers = Rig(case, "*.ignored"), set(contents(case)), shown(far)
     history = [[]]  # of each checkpoint, the seeds of the job's changes so far
     subprocess.run(["cp", "-a", case, top / "first"], check=True)
     for occasion in ["save"] * 5 + ["stop"]:
@@ -108,12 +112,13 @@ def one_run(top, seed):
         for _ in range(2 * meddles):
             before = contents(case)
             change([case], draw, far, b"user")
-            users = users & contents(case) | {data for data in contents(case) - before}
+            after = contents(case)  # what the user has deleted may live on under a name of the job's, and go with that
+            users = users - (before - after).keys() | (after.keys() - before.keys())
         for _ in range(2 * is_killed):
             sync_until_killed(rig, occasion, draw.randrange(40))
-            assert users <= contents(case), "a user's bytes went with a sync that was killed"
+            assert users <= contents(case).keys(), "a user's bytes went with a sync that was killed"
         outcome = rig.sync(occasion)
-        assert users <= contents(case), "a user's bytes are gone"
+        assert users <= contents(case).keys(), "a user's bytes are gone"
         assert shown(far) == strangers, "a link was followed"
         assert meddles or (outcome.failures, outcome.waiting, shown(case)) == ([], [], shown(plain))
     rig.sync("fetch")

@@ -1,6 +1,7 @@
 """What a sync costs, and what it does when it cannot finish. No cluster takes part."""
 
 import os
+import shutil
 
 import pytest
 from msgspec import structs
@@ -77,3 +78,26 @@ def test_a_listing_cannot_lead_a_fetch_out_of_its_folder(case, tmp_path):
     outcome = rig.sync("fetch", folder)
     assert (outcome.files, len(outcome.errors)) == ([folder / "_parent/a", folder / "b"], 2)
     assert (folder / "b").stat().st_mode == 0o100755 and not list(tmp_path.glob("?"))
+
+
+def test_a_file_of_the_users_is_not_taken_for_syncs_own_copy_of_the_same_contents(case):
+    write((rig := Rig(case)).copy, {"copy": "mine"})
+    rig.save(), rig.sync(), (case / "mesh").rename(case / "copy"), (rig.copy / "copy").unlink(), rig.save()
+    assert not rig.sync("stop").failures and (case / "copy").read_text() == "mine"
+
+
+def test_a_removal_follows_no_link(case, tmp_path):
+    write(case, {"old/a": "mine"})
+    shutil.rmtree((rig := Rig(case)).copy / "old")
+    (case / "old").rename(tmp_path / "far"), (case / "old").symlink_to("../far"), rig.save()
+    assert (list(rig.sync("stop").kept), (tmp_path / "far/a").read_text()) == ([b"old"], "mine")
+
+
+def test_a_file_whose_owner_a_new_one_cannot_get_is_written_in_place(case, monkeypatch):
+    """As a colleague's is, in a team's folder."""
+    monkeypatch.setattr(contents, "copy_access", lambda *_: False)
+    write((rig := Rig(case)).copy, {"mesh": "refined"})
+    inode = (case / "mesh").stat().st_ino
+    rig.save(), rig.sync()
+    assert [(case / name).read_text() for name in ("mesh", ".ebbtide-kept/j/mesh")] == ["refined", "mine"]
+    assert (case / "mesh").stat().st_ino == inode
