@@ -38,6 +38,7 @@ were right, 54 stopped by name, one lacked a package and none differed. Fifty of
 | --- | --- | --- |
 | Refuse any open for writing. | Fortran and SQLite open their inputs so. | They get the file read-only, and the first write stops the job. |
 | That is enough. | SQLite takes a write lock before it writes. The lock failed on the read-only descriptor, and a job that catches the error goes on without its row. | A write lock stops the job too. |
+| Nothing else can tell. | C's `fdopen` checks the descriptor's mode, and fails. | An open only to write stops the job at once. Any other descriptor is marked, and reports the mode that was asked for. |
 | Only the code for outside files used their journal. | It also noticed when records from a backup give out an attempt's number again, and an old fault test then ran in the stale tree. | Each worker holds a lock on its attempt's folder, and a founder trusts a tree that it has not built only while another does. |
 | The lease's marks in the store can go with it. | After a loss of the records they keep attempts' numbers from recurring. | Workers still write them. |
 | The questions about clashes can go with no trace. | They also showed which workers were silent, so a stall's report now waited 10 s more for the stuck worker's output. | Probes count as those questions did. |

@@ -61,6 +61,7 @@ CHANGES = {
     "exec 3<> $F/pipe": "pipe",
     ignoring_errors("mmap.mmap(os.open(F + '/data', os.O_RDWR), 0)[0] = 65"): "data",
     ignoring_errors("fcntl.lockf(open(F + '/data', 'r+'), fcntl.LOCK_EX)"): "data",
+    ignoring_errors("ctypes.CDLL(None).fdopen(os.open(F + '/data', os.O_WRONLY | os.O_APPEND), b'a')"): "data",
     ignoring_errors("os.fchmod(os.open(F + '/data', 0), 0o600)"): "data",
     ignoring_errors("sqlite3.connect(F + '/new.db').execute('create table t (a)')"): "new.db",
     ignoring_errors(
@@ -74,6 +75,8 @@ HARMLESS = [
     "mkdir -p a/b; echo x > a/b/c; mv a/b/c d; mv d $TMPDIR; ln $TMPDIR/d $TMPDIR/e; rm -r a",
     "exec 3< $F/data; flock 3",
     py("assert open(F + '/data', 'r+').read() == 'old\\n'"),
+    py("assert ctypes.CDLL(None).fdopen(os.open(F + '/data', os.O_RDWR), b'r+')"),
+    py("try: os.write(os.open(F + '/data', os.O_RDONLY), b'x')\nexcept OSError: pass"),
     py("assert sqlite3.connect(F + '/old.db').execute('select * from t').fetchall() == []"),
     py("(libc := ctypes.CDLL(None)).tmpfile.restype = ctypes.c_void_p\n"
        "os.ftruncate(libc.fileno(ctypes.c_void_p(libc.tmpfile())), 9)"),
@@ -147,8 +150,8 @@ def test_a_call_that_would_fail_anyway_only_fails(monkeypatch):
 
 
 def test_the_clusters_own_folder_is_closed_though_an_unsaved_path_covers_it(host):
-    ((error, _),) = host.run(outcomes, ["touch $F/../cluster/token"]).values()
-    assert error == "rank 1 would change TOP/cluster/token, which is among the cluster's own files"
+    for error, _ in host.run(outcomes, ["touch $F/../cluster/token", "mkdir $F/../cluster/token"]).values():
+        assert error == "rank 1 would change TOP/cluster/token, which is among the cluster's own files"
 
 
 def test_a_read_only_directory_asks_for_a_shared_folder_or_one_for_each_rank(host):
