@@ -48,6 +48,19 @@ def test_a_job_leaves_a_machine_that_cannot_reach_the_store_but_not_for_an_outag
     assert not [key for key in world.blobs.objects if "probe" in key]
 
 
+@pytest.mark.parametrize("is_store_slow", [False, True])
+def test_no_machine_is_blamed_while_the_store_is_slow_for_other_jobs(world: World, is_store_slow: bool):
+    job, other = world.start(4, least=4), world.start(4, least=4)
+    (machine,) = machines(world, job) - machines(world, other)
+    for delayed in (job, other) if is_store_slow else (job,):
+        world.coordinator(delayed).trouble = Trouble("timed out")
+    for failures in range(1, 30):
+        if machine in world.agents:
+            world.agents[machine].store_use = {"store_failures": failures, "store_trouble": "timed out"}
+        world.run(5)
+    assert world.status(job).term == (1 if is_store_slow else 2)
+
+
 def test_an_attempt_waits_for_as_long_as_its_machine_is_fetching_the_jobs_files(monkeypatch):
     world = World(start_s=20)
     monkeypatch.setattr(World, "_start", lambda self, order: None)

@@ -83,6 +83,12 @@ MUTANTS = [
         ("runtime/store_calls.py", "(is_probe or _fails(probe))", "True"),
     ),
     mutant(
+        "unlucky-probe-blamed",
+        "No machine is blamed while the store is slow for other jobs",
+        "tests/control/test_reach.py::test_no_machine_is_blamed_while_the_store_is_slow_for_other_jobs",
+        ("control/core/store_reach.py", " or delayed_jobs.difference(job for job, _ in self._failing)", ""),
+    ),
+    mutant(
         "defragments-without-margin",
         "An etcd member stops only while the other two serve",
         "tests/store/test_etcd_members.py::test_a_member_is_defragmented_only_while_it_is_stopped_and_the_other_two_serve",

@@ -2,7 +2,8 @@
 
 A task counts a failed call only if it cannot even write an empty object (`runtime/store_calls.py`). While any task
 reports such failures, the controller tries the same write every few seconds. If its own all succeed, and the task's go
-on failing, the fault is that machine's. A store that is only slow fails both or neither.
+on failing, the fault is that machine's. But no machine is blamed while some other job's saves are delayed
+though its probes get through. The store is then far behind, and even a probe may fail by bad luck.
 """
 
 import math
@@ -47,9 +48,9 @@ class StoreReach:
                 self._probe_at = math.inf
                 self._outbox.request(ProbeStore(job))
 
-    def probed(self, now: float, error: str | None) -> None:
+    def probed(self, now: float, error: str | None, delayed_jobs: set[str]) -> None:
         self._probe_at = now + PROBE_EVERY_S
-        if error is not None:
+        if error is not None or delayed_jobs.difference(job for job, _ in self._failing):
             self._well_since, self._well_at = math.inf, -math.inf
         else:
             unbroken = now - self._well_at < 3 * PROBE_EVERY_S
