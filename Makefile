@@ -10,15 +10,13 @@ demo: .venv/installed
 	$(BIN)/ebbtide demo
 
 test: .venv/installed-dev .tools/installed
-	$(PYTEST) -m "quick and not alone"
+	$(PYTEST) -m quick
 
 test-slow: .venv/installed-dev .tools/installed
-	$(PYTEST) -m "not quick and not alone"
-	$(PYTEST) -m alone -n 0
+	$(PYTEST) -m "not quick"
 
 test-all: .venv/installed-dev .tools/installed
-	$(PYTEST) -m "not alone"
-	$(PYTEST) -m alone -n 0
+	$(PYTEST)
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

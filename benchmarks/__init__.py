@@ -15,6 +15,7 @@ copies            what fast copies cost, and what a dead machine costs, on any c
 controller_scale  the controller under hundreds of jobs and a thousand machines
 stores            the stores' speed, and moving a large array into and out of a job
 snapshots         what tracing costs a rank, and each part of saving and restoring it
+quiet             checks of claims, bills and resizes in real time, which need four quiet cores
 yardstick         scores a report of `simulate` or `replay`, with no code of Ebbtide's
 real_replay       scores a replay of real compute against runs under `mpiexec`
 """

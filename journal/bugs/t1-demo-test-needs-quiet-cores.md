@@ -28,4 +28,4 @@ nothing showed another plan to be better. In one run of the present plan, the on
 above `mpiexec`'s. On real cores the old test passed or failed by chance, so it now asks the same of a simulated job of the demo's shape.
 That job shrinks and grows with the usual costs of a start and a move. It keeps its four workers once the demo's clock makes those costs thirty times as large.
 
-**Tests.** `tests/cli/test_demo.py`, and `tests/known_issues/test_demo.py`.
+**Tests.** The two on real cores are now in `benchmarks/quiet.py`. `tests/cli/test_demo.py` makes their demands in virtual time. The expected failure is in `tests/known_issues/test_demo.py`.

@@ -1,7 +1,9 @@
 """One real history, short but with something for every check to examine."""
 
 import contextlib
+import fcntl
 import json
+import os
 from pathlib import Path
 
 import pytest
@@ -15,8 +17,18 @@ from tests.conftest import eventually, quick_cluster
 
 @pytest.fixture(scope="package")
 def recorded(tmp_path_factory) -> Path:
+    """The first process that needs it records it for all. Tests change only their copies."""
+    own = tmp_path_factory.getbasetemp()
+    common = own.parent if "PYTEST_XDIST_WORKER" in os.environ else own
+    with open(common / "audit.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (link := common / "audit-history").exists():
+            link.symlink_to(record(tmp_path_factory.mktemp("recorded")))
+    return link.resolve()
+
+
+def record(folder: Path) -> Path:
     cloud = {"quota": 8, "capacity": [[0, 2]]}
-    folder = tmp_path_factory.mktemp("recorded")
     with quick_cluster(folder, speed=20, cloud=cloud, controllers={"count": 2}) as cluster, cluster.client() as client:
         history, plan = History("injector", cluster.history), churn(500, workers=3)
         injector = Injector(cluster, history)

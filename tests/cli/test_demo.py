@@ -1,18 +1,18 @@
-"""The demo: its report, and that the default policy resizes its work. No time or bill is asserted."""
+"""The demo: its report, and in virtual time that the policy resizes its work. `benchmarks.quiet` uses real time."""
 
 import json
-import os
-import time
+import math
 
+import numpy as np
 import pytest
 
 from ebbtide.cli.demo.command import print_comparison
-from ebbtide.cli.demo.plan import PERIODS, TARGET, make_plan
+from ebbtide.cli.demo.plan import PERIODS, SPEED, make_plan
 from ebbtide.cli.demo.run import Comparison, JobComparison
-from ebbtide.cluster.cluster import up
-from ebbtide.protocol.api import ENDED
-from tests.cli.held_sweep import HeldSweep
-from tests.conftest import eventually, run_command
+from ebbtide.examples.mpi import sweep
+from ebbtide.job.spec import Limits
+from tests.autoscale.rig import Solver, Steered
+from tests.conftest import run_command
 
 ITERATIONS = dict.fromkeys(PERIODS, 20)
 
@@ -45,40 +45,35 @@ def test_the_cloud_holds_the_fixed_sizes_and_no_more_cores_than_were_given(cores
         assert sum(solver.workers for solver in turn) == machines * cloud.slots_per_machine <= cores
 
 
-@pytest.mark.alone
-@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 4, reason="needs four cores")
-def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
-    """The job has no last iteration. On busy cores it would have no slack, and would rightly keep its size."""
-    plan = make_plan(4, ITERATIONS)
-    solver = plan.solvers[-1]
-    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        job = client.submit(TARGET, solver.params | {"period": 120, "iterations": 10**9}, workers=solver.workers).id
-        deadline = time.monotonic() + 270
-        grew = shrank = False
-        while not (grew and shrank):
-            assert client.job(job).state not in ENDED and time.monotonic() < deadline, client.explain(job).decisions
-            time.sleep(0.25)
-            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(job)]
-            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
-        client.cancel(job)
+class Swelling(Steered):
+    """The job of a four-core demo, in virtual time. `level` gives the load of all but its hot blocks, from 0 to 1."""
+
+    def __init__(self, level, options):
+        solver = make_plan(4, ITERATIONS).solvers[-1]
+        blocks, self.level = solver.params["blocks"], level
+
+        def costs_s(iteration):
+            levels = np.where(np.arange(blocks) < sweep.HOT * blocks, 1, self.level(iteration))
+            return 0.1 * SPEED / sweep.BATCHES_PER_RANK * float(sweep.SWING) ** (levels - 1)
+
+        limits = Limits(solver.workers, 1, solver.workers)
+        made_up = Solver(blocks, limits, lambda iteration: costs_s(iteration).sum(), costs_s, 0.01, per_machine=2)
+        super().__init__(made_up, options=options)
+
+    @property
+    def cores(self):
+        return self.recommendation.sharing.claim if self.recommendation.sharing else self.solver.size
 
 
-@pytest.mark.alone
 @pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
-def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
-    """The lull lasts until the job has shrunk, and the swell until it has grown. On busy cores it earns no slack."""
-    plan = make_plan(4, ITERATIONS)
-    solver = plan.solvers[-1]
-    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        params = solver.params | {"swell_file": str(tmp_path / "swell")}
-        job = client.submit(HeldSweep, params, workers=solver.workers, policy_options=options).id
+def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(options):
+    job = Swelling(lambda _: 0, options)
+    assert (fewer := job.run(120 * SPEED).cores) <= 2
+    job.level = lambda _: 1
+    assert job.run(120 * SPEED).cores >= fewer + 1
 
-        def cores():
-            status = client.job(job)
-            assert status.state not in ENDED, client.explain(job).decisions
-            return status.claim or status.workers
 
-        fewer = eventually(lambda: (held := cores()) <= solver.workers / 2 and held, 120)
-        (tmp_path / "swell").touch()
-        eventually(lambda: cores() >= fewer + 1, 120)
-        client.cancel(job)
+def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo():
+    job = Swelling(lambda iteration: math.sin(math.pi * iteration / 120) ** 2, {})
+    steps = np.diff([job.run(SPEED).solver.size for _ in range(270)])
+    assert steps.min() < 0 < steps.max()

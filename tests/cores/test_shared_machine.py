@@ -86,14 +86,6 @@ NEIGHBOURS = [
 ]
 
 
-@pytest.mark.alone  # the clock goes on while a busy host runs neither job
-@pytest.mark.parametrize("neighbour", NEIGHBOURS)
-async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
-    await start_beside(machine, neighbour)
-    assert await cores_had(machine, "job", 4) > 0.7
-    machine.audit_cores()
-
-
 @pytest.mark.parametrize("neighbour", NEIGHBOURS)
 async def test_a_job_keeps_its_part_of_what_a_busy_host_leaves_to_it_and_its_neighbour(machine, neighbour):
     """A neighbour that ends no iteration reports no work, and then this shows only that the job gets on."""

@@ -92,11 +92,6 @@ def test_a_signal_handler_ends_open_mpi_while_its_rank_waits(build, machines):
     assert run_ranks([program, "finalize_in_a_nap"], 2, machines=machines) == [""] * 2
 
 
-@pytest.mark.alone
-def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):
-    assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "finalize_in_handler"], 2) == [""] * 2
-
-
 def test_a_rank_serves_reads_only_from_within_an_open_region(build):
     reader = build("reader.c", "-D_GNU_SOURCE", f"-I{SOURCES}", SOURCES / "reads.c", compiler="cc")
     served = [(0, 100, 0), (99, 1, 0)]

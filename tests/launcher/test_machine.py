@@ -74,20 +74,6 @@ async def test_computing_jobs_share_cores_and_never_deadlock_even_if_whole_cores
     machine.audit_cores()
 
 
-@pytest.mark.alone
-async def test_a_neighbour_that_never_ends_its_step_must_still_give_way(machine):
-    await machine.boot(1)
-    hog = machine.submit("hog", 1, 0.3, {"blocks": 2, "slow_from": 1, "slow_s": 1e3})
-    await machine.advance(hog, 1)
-    machine.submit("modest", 1, 0.7, {"blocks": 2, "iterations": 50, "block_s": 0.01})
-    await machine.until(lambda: machine.jobs["modest"].report.iteration)
-    workers = [machine.task(machine.jobs[name].workers[0]).pid for name in ("hog", "modest")]
-    before_s = [linux.tree_cpu_s(pid) for pid in workers]
-    await machine.until(lambda: len(walls_s(machine, "modest")) >= 45)
-    hog_s, modest_s = (linux.tree_cpu_s(pid) - began_s for pid, began_s in zip(workers, before_s, strict=True))
-    assert hog_s < 0.8 * modest_s  # left to run beside it, it would have used more than the other
-
-
 async def test_time_is_counted_once_and_memory_for_each_rank(machine):
     await machine.boot(2)
     job = machine.submit("busy", 2, None, {"blocks": 6, "iterations": 20, "block_s": 0.02})

@@ -16,6 +16,7 @@ from ebbtide.cluster.processes import marked
 from ebbtide.lab.replay.answers import Answers
 from ebbtide.lab.replay.context import JobForms, ReplayError
 from ebbtide.lab.replay.run import replay
+from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload import report as reports
 from ebbtide.lab.workload.format import parse, save
 
@@ -106,8 +107,16 @@ async def test_answers_are_cached_by_job(tmp_path):
     assert second.found["a"] == "0" * 32 and second.found["b"] not in ("0" * 32, first.found["a"])
 
 
-@pytest.mark.parametrize("is_quiet", [False, pytest.param(True, marks=pytest.mark.alone)], ids=["busy", "quiet"])
-def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp_path, is_quiet):
+def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp_path):
+    replay_twice_on_one_cluster(tmp_path)
+
+
+def test_in_virtual_time_that_job_is_billed_at_most_two_minutes_on_each_machine():
+    assert 2 <= simulate(workload(job("a")), "fixed").machine_minutes <= 4
+
+
+def replay_twice_on_one_cluster(tmp_path):
+    """Returns the second report. On busy cores the job takes longer, so only `benchmarks.quiet` bounds its bill."""
     cloud = CloudConfig(slots_per_machine=2, quota=8, local_machines=False, machines_per_host=8)
     config = ClusterConfig(directory=str(tmp_path / "up"), history=str(tmp_path / "history"), speed=SPEED, cloud=cloud)
     with up(config) as cluster:
@@ -126,9 +135,8 @@ def test_a_cluster_that_is_up_stays_up_and_its_hosts_hand_over_their_history(tmp
         assert second.details["machines"] == 2 and len(minutes) == 4
         assert (first.machine_minutes, second.machine_minutes) == (sum(minutes[:2]), sum(minutes[2:]))
         assert max(minutes[2:]) <= math.ceil(second.jobs[0].finished_s / 60) + 1, "a machine outstayed its job"
-        if is_quiet:  # on busy cores the job itself takes longer
-            assert 2 <= second.machine_minutes <= 4
         assert second.longest_leak_s < 120 and second.machines_left == 0
+    return second
 
 
 def test_an_interrupted_replay_leaves_no_process(tmp_path):

@@ -5,14 +5,15 @@ from tests.mutation.mutant import SUCCESSION, WATCHDOG, mutant
 TABLE, TURNS = "launcher/cores/table.py", "launcher/cores/turns.py"
 WORKER_CORE = "launcher/cores/worker_core.py"
 LIVE, UNIT = "tests/cores/test_shared_machine.py::test_", "tests/cores/test_table.py::test_"
-CLAIM_HOLDS = LIVE + "a_claim_holds_against_a_neighbour_with_a_nearer_deadline"
+VIRTUAL = "tests/cores/test_claims_in_virtual_time.py::test_"
+CLAIM_HOLDS = VIRTUAL + "a_claim_holds_against_a_neighbour_with_a_nearer_deadline"
 REPLAY = LIVE + "a_suspended_replay_sleeps_its_whole_cost_on_a_core_and_is_no_stall"
 
 MUTANTS = [
     mutant(
         "runs-without-a-core",
         "Ranks beyond their claim stand still while another job goes short",
-        "tests/launcher/test_machine.py::test_a_neighbour_that_never_ends_its_step_must_still_give_way",
+        VIRTUAL + "a_neighbour_that_never_ends_its_step_must_still_give_way",
         (WORKER_CORE, "not self._is_held and self._floating.must_pause(now)", "False"),
     ),
     mutant(

@@ -1,4 +1,4 @@
-"""The demo's job, whose load a test holds in a lull and then in a swell."""
+"""The demo's job, whose load `benchmarks.quiet` holds in a lull and then in a swell."""
 
 from pathlib import Path
 

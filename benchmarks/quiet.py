@@ -1,0 +1,122 @@
+"""Checks, in real time, the promises that hold only on four quiet cores: claims, bills, and resizes by load alone.
+
+A busy host fails them though nothing is wrong, so they are no part of the tests. Those make the same demands in virtual
+time, or with allowance for the host. Further arguments go to pytest, as in `-k claim`.
+"""
+
+import argparse
+import contextlib
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+from benchmarks.held_sweep import HeldSweep
+from ebbtide.base import linux
+from ebbtide.cli.demo.plan import TARGET, make_plan
+from ebbtide.cluster.cluster import up
+from ebbtide.protocol.api import ENDED
+from tests.cli.test_demo import ITERATIONS
+from tests.conftest import eventually
+from tests.cores.rig import SharedMachine
+from tests.cores.test_shared_machine import NEIGHBOURS, cores_had, start_beside
+from tests.fabric.harness import run_ranks
+from tests.fabric.test_calls import OPEN_MPI_4
+from tests.launcher.test_machine import walls_s
+from tests.live import test_ranks_as_processes as main_job
+from tests.replay.test_replay import empty_cache, replay_twice_on_one_cluster  # noqa: F401
+
+cluster, pace = main_job.cluster, main_job.pace
+test_a_python_job, test_an_unchanged_mpi_program = main_job.test_a_python_job, main_job.test_an_unchanged_mpi_program
+
+
+@pytest.fixture
+def insist():
+    """The two imported tests ask for no resize."""
+    return lambda job, workers: None
+
+
+@pytest.fixture
+async def machine(tmp_path):
+    with contextlib.closing(SharedMachine(tmp_path)) as made:
+        yield made
+
+
+@pytest.mark.parametrize("neighbour", NEIGHBOURS)
+async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
+    await machine.boot(2)
+    await start_beside(machine, neighbour)
+    assert await cores_had(machine, "job", 4) > 0.7
+    machine.audit_cores()
+
+
+async def test_a_neighbour_that_never_ends_its_step_must_still_give_way(machine):
+    await machine.boot(1)
+    hog = machine.submit("hog", 1, 0.3, {"blocks": 2, "slow_from": 1, "slow_s": 1e3})
+    await machine.advance(hog, 1)
+    machine.submit("modest", 1, 0.7, {"blocks": 2, "iterations": 50, "block_s": 0.01})
+    await machine.until(lambda: machine.jobs["modest"].report.iteration)
+    workers = [machine.task(machine.jobs[name].workers[0]).pid for name in ("hog", "modest")]
+    before_s = [linux.tree_cpu_s(pid) for pid in workers]
+    await machine.until(lambda: len(walls_s(machine, "modest")) >= 45)
+    hog_s, modest_s = (linux.tree_cpu_s(pid) - began_s for pid, began_s in zip(workers, before_s, strict=True))
+    assert hog_s < 0.8 * modest_s  # left to run beside it, it would have used more than the other
+
+
+def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):
+    assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "finalize_in_handler"], 2) == [""] * 2
+
+
+def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
+    """The job has no last iteration. On busy cores it would have no slack, and would rightly keep its size."""
+    plan = make_plan(4, ITERATIONS)
+    solver = plan.solvers[-1]
+    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
+        job = client.submit(TARGET, solver.params | {"period": 120, "iterations": 10**9}, workers=solver.workers).id
+        deadline = time.monotonic() + 270
+        grew = shrank = False
+        while not (grew and shrank):
+            assert client.job(job).state not in ENDED and time.monotonic() < deadline, client.explain(job).decisions
+            time.sleep(0.25)
+            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(job)]
+            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
+        client.cancel(job)
+
+
+@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
+def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
+    """The lull lasts until the job has shrunk, and the swell until it has grown. On busy cores it earns no slack."""
+    plan = make_plan(4, ITERATIONS)
+    solver = plan.solvers[-1]
+    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
+        params = solver.params | {"swell_file": str(tmp_path / "swell")}
+        job = client.submit(HeldSweep, params, workers=solver.workers, policy_options=options).id
+
+        def cores():
+            status = client.job(job)
+            assert status.state not in ENDED, client.explain(job).decisions
+            return status.claim or status.workers
+
+        fewer = eventually(lambda: (held := cores()) <= solver.workers / 2 and held, 120)
+        (tmp_path / "swell").touch()
+        eventually(lambda: cores() >= fewer + 1, 120)
+        client.cancel(job)
+
+
+def test_a_short_replay_is_billed_at_most_two_minutes_on_each_machine(tmp_path):
+    assert 2 <= replay_twice_on_one_cluster(tmp_path).machine_minutes <= 4
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="python -m benchmarks.quiet", description=__doc__)
+    _, for_pytest = parser.parse_known_args()
+    if len(os.sched_getaffinity(0)) < 4:
+        parser.error("it needs four cores")
+    fixtures = "-p", "tests.conftest", "-p", "tests.fabric.conftest"
+    return subprocess.call([sys.executable, "-m", "pytest", "-v", *fixtures, __file__, *for_pytest])
+
+
+if __name__ == "__main__":
+    sys.exit(main())
