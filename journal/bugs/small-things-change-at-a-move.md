@@ -23,6 +23,9 @@ Status: fixed
 
 **Cost.** A capture after a listing of 10,000 names took 15 to 23 ms, against 6 to 8 (three runs each). A polled `getrusage` takes 1.2 to 1.3 µs from Python, against 1.1 to 1.4 (three runs each).
 After a move, a `wait4` that asks for the usage stops twice, which was not measured.
+With the last five rows, the capture of a small Python process takes 8 to 9 ms, against 6 to 8, and that of one which has asked about 10,000 files 62 to 83 ms, against 67 to 71 (three runs each, on a busy host).
+
+LAMMPS under Open MPI, OpenFOAM's `icoFoam`, and a program that calls OpenMP and reads nearly all that psutil offers were moved and rolled back under `ebbtide check`. None was stopped.
 
 **Options that lost.** To show `mtime` as `ctime` from the start needs no notes, and to sort every outside listing needs none either. But both change what a rank that never moves sees,
 so its answer could differ from `mpiexec`'s. A folder on a file server has one order on all hosts, and is left alone.
