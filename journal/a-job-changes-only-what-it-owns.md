@@ -66,4 +66,17 @@ changes after its checkpoint, the error says that they were still to be undone, 
 - A rank that expects another's file in `/dev/shm` or `TMPDIR` now misses it, as on separate hosts, where a guard stopped some such jobs and some right ones.
 - An unsaved path may get doubled or late writes, by its owner's choice.
 
+The tracer's costs stay about as they were, apart from lookups. These are medians within a Python job of two blocks on a busy host, and each is the worst of three runs:
+
+| | before, in private mode | now, in one directory |
+| --- | --- | --- |
+| a write of one line | 194 µs | 190 µs |
+| a write of 1 MiB | 0.55 ms | 0.54 ms |
+| a new file | 3.4 ms | 3.2 ms |
+| opening and reading a small file | 266 µs | 253 µs |
+| looking for a missing name | 915 µs | 103 µs |
+| a whole step that appends to a common log and meets at a barrier (mean) | 4.1 ms | 4.8 ms |
+
+In the trial the journal slowed LAMMPS by 5%, and OpenFOAM by 10%.
+
 **Not measured:** the journal on NFS or Lustre, which is the main risk. The kernel of the test host has no client for either.

@@ -33,13 +33,14 @@ class Counts(ebbtide.Job):
 
 
 def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(start_cluster, tmp_path):
-    (tmp_path / "counts.py").write_text(JOB)
+    (project := tmp_path / "project").mkdir()
+    (project / "counts.py").write_text(JOB)
     (brake := tmp_path / "brake").touch()
     cluster = start_cluster(speed=10)
     injector = Injector(cluster, History("injector", cluster.history))
     with cluster.client() as client:
         params = {"brake": str(brake)}
-        job = client.submit(f"{tmp_path}/counts.py:Counts", params, workers=2, policy="fixed").id
+        job = client.submit(f"{project}/counts.py:Counts", params, workers=2, policy="fixed").id
         eventually(lambda: (client.job(job).saved or 0) > 100)
         client.suspend(job)
         eventually(lambda: client.job(job).state == "suspended")
