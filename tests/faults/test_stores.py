@@ -68,7 +68,6 @@ def test_a_crash_while_the_store_is_away_waits_for_it_and_discards_nothing(start
 
 
 @pytest.mark.parametrize("damaged", [1, 2])
-@pytest.mark.story
 def test_a_damaged_checkpoint_is_never_restored(damaged, start_scenario):
     """The job goes back to the one before, or with both damaged to its setup."""
     scenario = start_scenario()

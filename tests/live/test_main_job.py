@@ -88,7 +88,6 @@ def test_a_large_block_that_cannot_be_copied_fails_the_job_with_the_cause(client
     assert "block 5 cannot be moved or saved after iteration 4: state['steps'] is a set" in status.error
 
 
-@pytest.mark.story
 def test_large_blocks_move_and_are_restored_whole(client, brake):
     job = client.submit(f"{JOBS}:Bulky", {"brake": str(brake)}, workers=2, policy="fixed").id
     eventually(lambda: client.job(job).iteration)

@@ -286,7 +286,6 @@ def test_the_audit_accepts_a_fallback_from_a_damaged_checkpoint_unless_an_inject
     assert any("was to begin from setup" in complaint for complaint in audit(cluster.history).complaints)
 
 
-@pytest.mark.story
 def test_cancel_and_down_save_a_running_job(cluster, client, tmp_path):
     job = submit(client, iterations=80, nap_s=0.05)
     reached = eventually(lambda: client.job(job).iteration)

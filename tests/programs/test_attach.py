@@ -74,6 +74,7 @@ def check_counts(text, case, ranks):
         assert [int(number) for one, number in lines if int(one) == rank] == list(range(1, last + 1))
 
 
+@pytest.mark.story
 def test_files_appear_while_the_job_runs_and_an_edit_is_named_once(start, job, case, go, tmp_path):
     (case / "deck").write_text("old")
     with open(said := tmp_path / "said", "w") as file:
@@ -157,6 +158,7 @@ def test_attach_goes_on_with_no_line_lost_or_doubled(start, client, job, case, g
     assert len(list(case.glob("step.*"))) == 1 and not list(case.glob(".*"))
 
 
+@pytest.mark.story
 def test_a_terminal_that_closes_leaves_the_job_running_and_its_status_to_attach(start, client, job, case, go):
     ours, theirs = pty.openpty()
     process = start(f"STATUS=7; {COUNT}", stdout=theirs, stderr=DEVNULL)
