@@ -3,8 +3,11 @@
 import os
 
 import pytest
+from msgspec import structs
 
 from ebbtide.client import ClientError
+from ebbtide.client.saved import SavedData
+from ebbtide.store.legacy.files import StoredFiles
 from tests.job.test_shipping import write
 
 SCRIPT = "echo job > state; rm mesh; echo done >> log; rm -rf out; mkdir out; echo 1 > out/step1; echo 2 > ../above"
@@ -72,3 +75,13 @@ def test_an_input_that_the_job_has_used_up_in_tmpdir_is_kept(client, tmp_path, s
     outcome = client.sync(job := run(client, tmp_path, f"{script}; exit {status}"), tmp_path)
     assert texts(tmp_path) == {"restart": "new\n"} | {f".ebbtide-kept/{job}/{name}": inputs[name] for name in inputs}
     assert outcome.on_kept == [f"kept the earlier restart, parts/a, in.gz in .ebbtide-kept/{job}"]
+
+
+def test_a_fetch_brings_the_outside_files_that_an_older_release_had_removed(client, tmp_path, monkeypatch):
+    (case := tmp_path / "case").mkdir()
+    job = run(client, case, "echo only > copy; exit 3")
+    (file,) = client._saved(job)._stored_files().files
+    stored = StoredFiles([file, structs.replace(file, name="_removed/data/a")], [])
+    monkeypatch.setattr(SavedData, "_stored_files", lambda _: stored)
+    client.save_files(job, tmp_path / "got")
+    assert texts(tmp_path / "got") == {"copy": "only\n", "_removed/data/a": "only\n"}
