@@ -65,15 +65,19 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> Generator[Non
 
 
 def _longest_first(items: list[pytest.Function], processes: int) -> list[pytest.Function]:
-    """`--dist worksteal` gives each process an equal stretch of the list. Each stretch begins with some long tests."""
+    """`--dist worksteal` gives each process an equal stretch of the list. Each stretch begins with some long tests.
+
+    The cases of one test stay together, or all the heaviest clusters would start at once.
+    """
     if processes == 1:
         return items
     early = [item for item in items if item.get_closest_marker("long") or item.get_closest_marker("story")]
     others = (item for item in items if item not in early)
+    cases = [list(group) for _, group in itertools.groupby(early, lambda item: (item.path, item.originalname))]
     ordered: list[pytest.Function] = []
     for index in range(processes):
         size = (len(items) - len(ordered)) // (processes - index)
-        own = early[index::processes]
+        own = list(itertools.chain(*cases[index::processes]))
         ordered += [*own, *itertools.islice(others, max(0, size - len(own)))]
     return [*ordered, *others]
 
