@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -17,27 +18,26 @@ from benchmarks.fleet.run import FleetRun, JobRun
 from benchmarks.fleet.simulated import simulate_fleet
 from ebbtide.job.process.environment import ENVIRONMENT
 
-# Runs a script of the fleet's after making every job small.
-SHRUNK = """
-import dataclasses, runpy, sys
-from jobs import JOBS
+# Makes every job small, at the end of a copy of jobs.py.
+SHRINKING = """
+from dataclasses import replace
 for name, job in JOBS.items():
-    JOBS[name] = dataclasses.replace(job, tiles=4, steps=3, serial=min(job.serial, 5), iterations_a_minute=3)
+    JOBS[name] = replace(job, tiles=4, steps=3, serial=min(job.serial, 5), iterations_a_minute=3)
 """
-ON_MPI = "runpy.run_path('on_mpi.py')"
-ON_EBBTIDE = "import ebbtide, on_ebbtide; print([ebbtide.run(on_ebbtide.Solve, sys.argv[1], 3).result])"
-
-
-def answer(launcher, code, name):
-    command = [*launcher, sys.executable, "-c", SHRUNK + code, name, "1"]
-    done = subprocess.run(command, cwd=HERE, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE, check=True)
-    return json.loads(done.stdout)[-1]
+ON_MPI = [Path(sys.executable).with_name("mpiexec"), "-n", "2", sys.executable, "on_mpi.py"]
+RUN = "import sys, ebbtide, on_ebbtide; print([ebbtide.run(on_ebbtide.Solve, sys.argv[1], 3).result])"
 
 
 @pytest.mark.parametrize("name", {job.solver: name for name, job in JOBS.items()}.values())
-def test_two_ranks_and_four_blocks_give_one_answer(name):
-    expected = answer([Path(sys.executable).with_name("mpiexec"), "-n", "2"], ON_MPI, name)
-    assert expected > 0 and answer([], ON_EBBTIDE, name) == pytest.approx(expected, rel=TOLERANCE)
+def test_two_ranks_and_four_blocks_give_one_answer(name, tmp_path):
+    folder = shutil.copytree(HERE, tmp_path / "fleet")
+    (folder / "jobs.py").write_text((HERE / "jobs.py").read_text() + SHRINKING)
+
+    def answer(*command):
+        return json.loads(subprocess.check_output([*command, name, "1"], cwd=folder, env=os.environ | ENVIRONMENT))[-1]
+
+    expected = answer(*ON_MPI)
+    assert expected > 0 and answer(sys.executable, "-c", RUN) == pytest.approx(expected, rel=TOLERANCE)
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,64 @@
+# Where the bill goes
+
+The main job is a fleet's bill, so this table accounts for billed core-seconds. It is of the policy of b21e84fa, which prices shapes and hands out claims.
+
+**This is not the full size.** It is eight jobs on eight machines of 4 cores, where Corvane has 400 jobs on 1,000 of 16. Real computing at that size needs 16,000 cores, and the
+most that can be rented here is 2,048, for under half an hour. With sleeps in place of computing, the table below would be empty. One host was enough to show the largest part.
+
+`python -m benchmarks.bill solvers`, three runs on one otherwise idle VM with 32 AMD cores. [The method](bill-benchmark.md) has its own entry. Every answer was right.
+
+## The bill, beside the limit
+
+All figures are parts of what perfectly packed `mpiexec` would bill. The **limit** is the time that ranks spend outside MPI's waits under `mpiexec`, plus one boot for each machine that
+this computing fills: 0.67 + 0.03. No policy can bill less without making the solvers faster.
+
+| | run 1 | run 2 | run 3 | measured by |
+| --- | --- | --- | --- | --- |
+| **Billed** | **1.054** | **1.046** | **1.158** | the cloud's statement |
+| Limit | 0.69 | 0.70 | 0.69 | |
+| Billed over the limit | 1.53 | 1.51 | 1.67 | |
+| Computing | 0.661 | 0.669 | 0.668 | the runs under `mpiexec` |
+| **Idle, beside ranks that wait for other ranks** | **0.237** | **0.236** | **0.276** | what is left of the bill |
+| Ranks' polling, copying of messages, and slower computing | 0.036 | 0.026 | 0.088 | ranks' user time, less computing |
+| Ranks in the kernel: sending, sleeping, page faults | 0.018 | 0.018 | 0.019 | ranks' system time |
+| Workers: checkpoints, tracing, probes | 0.036 | 0.032 | 0.037 | their processor time |
+| Coordinators and agents | 0.004 | 0.003 | 0.005 | the same |
+| Waiting for the disk | 0.003 | 0.004 | 0.004 | the kernel's `iowait` |
+| Booting | 0.045 | 0.037 | 0.040 | the statement |
+| Up, with no worker | 0.012 | 0.018 | 0.020 | a look each second |
+| Rounding to minutes | 0.001 | 0.001 | 0.001 | the statement |
+| Jobs over 1.10 | none | none | four: 1.11 to 1.15 | |
+| Handoffs | 25 | 31 | 32 | |
+
+The processes' times are read once a second, so a rank that moves loses up to a second of its last, which then counts as idle.
+
+## Phases
+
+Seconds by which half of the jobs, 90% and the last had finished each phase, counted from the phase's start. With eight jobs, the 90% is interpolated between the last two.
+
+| phase | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| Waiting for machines, which boot in 4 to 11 s | 10.6, 13.1, 13.6 | 10.2, 12.4, 14.4 | 9.3, 12.4, 13.1 |
+| Starting | 1.0, 1.3, 1.6 | 0.5, 0.8, 1.0 | 0.7, 1.1, 1.2 |
+| Iterating | 213, 222, 231 | 239, 252, 276 | 240, 260, 277 |
+| Saving the result | 0.4, 0.6, 0.6 | 0.4, 0.7, 0.8 | 0.5, 0.7, 0.7 |
+
+**The tail** is 9 to 24 s. The last job was always `wildfire`, which simply had the most work: it is among the last under `mpiexec` too, and its stretch was 1.00 to 1.04. The pool
+shrank behind it, to one or two machines in the last tenth. No job was last for a fault or a slow machine.
+
+## What it says
+
+**Machines mostly wait, so it is their coordination that must change.** The pool held all eight machines for the first eight tenths of every run, while a quarter of the bill stood idle.
+The policy did move jobs, 25 to 32 times, and the largest Python jobs ended up to 12% early. But the cores that this freed were never gathered into an empty machine.
+
+To bill 0.80, idle time must fall from 0.24 to almost nothing if all else stays, since the other rows add up to 0.81. The trials of steering by load left 0.08 idle. So steering alone should reach about
+0.88 here, and the target also needs most of the 0.08 that workers and ranks' overheads take, and the 0.015 of empty machines. In order of size:
+
+| part | now | what could take it away |
+| --- | --- | --- |
+| Idle | 0.24 | Steering by measured load, which also boots fewer machines |
+| Ranks' overheads | 0.05 | Less polling on shared cores; huge pages, which lower the computing itself |
+| Boots and empty machines | 0.06 | Machines stand empty until the last of a job's has booted, and again before their release |
+| Workers | 0.035 | Not yet split. The faster clock lets saves take up to 10% of a core in place of 2%, so this may be less at real speed. |
+
+Ebbtide's estimate of the fixed-size time was 0.86 to 0.98 of the truth in the two steady runs, and lowest for the Python jobs. A policy that trusts it leaves up to 14% of slack unused.
