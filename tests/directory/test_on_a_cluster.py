@@ -106,9 +106,9 @@ def test_with_no_shared_file_system(client, pace):
     assert [files[name] for name in ("log.txt", "log.rank-1.txt", "log.rank-2.txt", "part-1")] == [lines] * 4
     assert files["_parent/results/2"] == b"2\n"
 
-    heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=job, keep_iterating=False).id
+    heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=job, keep_iterating=False, variables="new").id
     assert client.wait(heir, PATIENCE_S).state == "completed"
-    assert client.files(heir) == client.files(job)
+    assert client.files(heir) == {name: size for name, size in client.files(job).items() if "results" not in name}
 
 
 @pytest.mark.parametrize("name", ["MergesParts", "ReadsTheLog"])
