@@ -23,7 +23,9 @@ def test_a_program_stands_still_while_one_of_its_machines_is_cut_off(start_clust
     client = start_cluster(tuning={"silence_s": 120, "coordinator_s": 120}).client()
     counts = [tmp_path / f"count-{rank}" for rank in range(6)]
     (project := tmp_path / "project").mkdir()
-    job = client.run([sys.executable, "-c", PROGRAM, tmp_path], 6, directory=project, policy="fixed").id
+    job = client.run(
+        [sys.executable, "-c", PROGRAM, tmp_path], 6, directory=project, policy="fixed", unsaved=[tmp_path / "count-*"]
+    ).id
     eventually(lambda: all(file.exists() and file.stat().st_size for file in counts), 120)
     workers = [task for task in client.seats(job) if task.role == "worker"]
     assert len({task.machine for task in workers}) == 2
