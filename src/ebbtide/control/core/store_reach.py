@@ -4,6 +4,7 @@ A task counts a failed call only if it cannot even write an empty object (`runti
 reports such failures, the controller tries the same write every few seconds. If its own all succeed, and the task's go
 on failing, the fault is that machine's. But no machine is blamed while some other job's saves are delayed
 though its probes get through. The store is then far behind, and even a probe may fail by bad luck.
+See journal/slow-store-or-bad-machine.md.
 """
 
 import math
