@@ -97,6 +97,9 @@ class Agents:
         agent = self.known[report.machine]
         agent.weighs_ranks = report.weighs_ranks
         before, agent.keepers, agent.kept_bytes = agent.keepers, report.keepers, report.kept_bytes
+        # If a keeper was dropped and wanted again between two reports, the second order lacked its credentials.
+        if not self._kept.get(report.machine, set()).isdisjoint(before.keys() - report.keepers.keys()):
+            self._outbox.resend_orders([report.machine])
         return [] if before == report.keepers else sorted({job for job, _ in before.items() ^ report.keepers.items()})
 
     def is_busy(self, machine: str) -> bool:
