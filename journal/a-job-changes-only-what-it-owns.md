@@ -56,7 +56,7 @@ confining them would add a way to a wrong answer and remove none. The same holds
 
 ## Jobs of earlier releases
 
-A checkpoint's trees become one, unless ranks hold unlike versions of a name, which asks for `--folders`. A job that had changed outside files stops until they are unsaved. If the store's notices show
+A checkpoint's trees become one, unless ranks hold unlike versions of a name, which asks for `--folders`. A job that had changed outside files stops until they are unsaved. If the store's notices or the disk show
 changes after its checkpoint, the error says that they were still to be undone, and the removed files can still be fetched. Keeping the undo for those jobs alone would have kept 1,900 lines and their bugs.
 
 ## Costs

@@ -67,7 +67,7 @@ def test_and_those_of_the_job_that_it_starts_from(tmp_path):
 def test_one_short_command_covers_many_files_that_a_checkpoint_lists(tmp_path):
     job, trees = saved(tmp_path)
     older.give_notice(job.store.blobs, "job", (1, 0), LOG)  # which the checkpoint has passed
-    entries = [Entry(os.fsencode(f"/data/frames/{number}/\udce9"), 0o100644) for number in range(500)]
+    entries = [Entry(os.fsencode(f"/data/frames/{number}/\udce9")) for number in range(500)]  # all removed
     error = stop_of(job, [*trees, older.outside_tree(job.store.blobs, trees[0], entries)])
     assert error.endswith("If they need not be, go on with `ebbtide resume job --unsaved /data/frames`")
 
