@@ -39,6 +39,7 @@ A test compares every attribute of the two coordinators at a succession, on cloc
 - While the field-by-field list was being replaced, the line for a job's edits was dropped by mistake. That is the same bug again, and the reason for the comparing test.
 - The first run of the spot waves with all this still had four jobs unsaved. Three saves were given up, because boots had put the move into the last quarter of the notice, and the old rule then fired before any heir could be sent anything. A departing worker now has 3 s.
 - In that run the first save ended only at 319 s. By our reading, workers gave up waiting for the first worker's base image, which came after its 66 MiB of state, and then each stored its own libraries. The base now comes before the states. With both changes, the first save ended at 245 s.
+- Copies could also stop for good on a machine whose keeper was dismissed and at once wanted again. The new orders crossed the agent's report, so they lacked the job's identity, and nothing rebuilt them. That race was old, and an unrelated change of timing brought it into a test. Orders are now rebuilt whenever a keeper goes.
 
 ## Results
 

@@ -102,3 +102,11 @@ def test_status_says_why_a_job_that_needs_copies_has_none(why, tell):
     world.records.holder.core.machines.set_limits(10, 1)
     story.await_copies()
     assert copy_trouble(story) is None
+
+
+def test_a_keeper_that_was_dismissed_just_before_it_was_wanted_again_is_started_anew(tell):
+    """The later order crosses the agent's report, and so lacks the identity that a new keeper needs."""
+    story = tell(iterations=10_000)
+    story.await_copies(1)
+    story.world.cloud.agents[story.machines[0]]._keep([], {})
+    story.world.until(lambda: len(story.times("copy")) > 2, within_s=90)
