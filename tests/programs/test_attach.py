@@ -11,7 +11,7 @@ from subprocess import DEVNULL, PIPE
 import pytest
 
 from ebbtide.protocol import api
-from ebbtide.store.files import KEPT_FOLDER
+from ebbtide.snapshot.stand_in import KEPT_FOLDER
 from tests.conftest import eventually, quick_cluster
 from tests.launcher.rig import BIN
 from tests.programs.test_run import PATIENCE_S, kill_a_worker, until_printed

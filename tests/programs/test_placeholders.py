@@ -6,7 +6,7 @@ from subprocess import DEVNULL
 import pytest
 
 from ebbtide.job.loading import placeholders
-from ebbtide.store.files import KEPT_FOLDER
+from ebbtide.snapshot.stand_in import KEPT_FOLDER
 from tests.job.test_shipping import write
 from tests.launcher.rig import BIN
 from tests.programs.test_run import PATIENCE_S, contents, plainly
@@ -98,3 +98,47 @@ def test_output_follows_its_file_when_the_script_moves_that(run, case):
     done = run("echo first; mkdir results; mv *.log results; echo last", "> out.log")
     assert (done.returncode, (case / "results/out.log").read_text()) == (0, "first\nlast\n")
     assert [path.name for path in case.iterdir()] == ["results"]
+
+
+@pytest.mark.parametrize("name", ["$CASE/stage", "../stage", "$CASE/../new/stage"])
+def test_a_resumed_job_does_not_find_what_its_failed_ending_has_brought_back(run, client, case, tmp_path, name):
+    (case.parent / "new").mkdir() if "new" in name else None
+    (case / "link").symlink_to("../new") if "new" in name else None
+    done = run(f"CASE={case}; [ -e {name} ] || echo computed; echo once >> {name}; [ -e {tmp_path}/mended ]")
+    job, made = done.stderr.split()[2], case / name.replace("$CASE", ".")
+    assert (done.returncode, done.stdout, made.read_text()) == (1, "computed\n", "once\n"), done.stderr
+    (tmp_path / "mended").touch()
+    client.resume(job)
+    assert (ended := client.wait(job, PATIENCE_S)).state == "completed", ended.error
+    assert [line.text for line in client.logs(job) if line.stream == 1][-1:] == ["computed\n"]
+    assert not client.sync(job, case).failures and made.read_text() == "once\n"
+    assert not (case / KEPT_FOLDER).exists()
+
+
+def test_an_absolute_path_never_means_a_file_that_came_after_the_submission(client, case, tmp_path):
+    write(case, {"venv/pyvenv.cfg": "left out\n"})
+    script = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; cat {case}/venv/pyvenv.cfg {case}/log > seen"
+    job = client.run(["sh", "-c", f"{script}; echo second > {case}/log"], 1, directory=case)
+    write(tmp_path, {"top/case/log": "another run's\n", "go": ""})
+    assert (ended := client.wait(job.id, PATIENCE_S)).state == "completed", ended.error
+    assert not client.sync(job.id, case).failures
+    assert [(case / name).read_text() for name in ("seen", "log")] == ["left out\n", "second\n"]
+
+
+PROBE = r"""
+#include <stdio.h>
+int main(int count, char **words) {
+    FILE *old = fopen("a.h5", "r");
+    if (old && count > 1) fgetc(old);
+    if (old) fclose(old), rename("a.h5", "backup");
+    return fputs("new", fopen("a.h5", "w")) < 0;
+}
+"""
+
+
+def test_a_program_may_open_an_ignored_file_only_to_see_that_it_exists(run, case):
+    """GROMACS does that before it backs up its old output."""
+    subprocess.run(["sh", "-ec", f"{BEFORE}; cc -o probe -x c -"], cwd=case, input=PROBE, text=True, check=True)
+    assert (done := run("./probe and read")).returncode == 1 and f"the job needs {case}/a.h5" in done.stderr
+    assert (done := run("./probe")).returncode == 0, done.stderr
+    assert [(case / name).read_text() for name in ("backup", "a.h5")] == ["a.h5\n", "new"]

@@ -17,7 +17,7 @@ import pytest
 from ebbtide.base.folders import remove_tree
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
-from ebbtide.store.files import KEPT_FOLDER
+from ebbtide.snapshot.stand_in import KEPT_FOLDER
 from tests.conftest import eventually, quick_cluster
 from tests.launcher.rig import BIN
 from tests.programs import drawn_links

@@ -211,6 +211,7 @@ class Task:
         self.vforked = False  # its parent cannot stop until it has called exec
         self.newborn = 0  # the task that it last made, in a call that the tracer ran
         self.at_return: list[Callable[[Registers], None]] = []  # run, last first, when the present call returns
+        self.at_next_call: Callable[[Registers], None] | None = None  # runs once, at that call's entry
         self.writes_to: procfs.Inode | None = None  # or seeks in, by its last stopped call, which may be under way
         self.check_write: Callable[[int], None] | None = None  # takes that call's result, if it has succeeded
         self.unfinished: Unfinished | None = None
@@ -298,7 +299,7 @@ class Task:
         if self.suspended:
             self._ptrace(_LISTEN)
         else:
-            self._ptrace(_SYSCALL if self.at_return or self.unfinished else _CONT, 0, deliver)
+            self._ptrace(_SYSCALL if self.at_return or self.unfinished or self.at_next_call else _CONT, 0, deliver)
 
     def wait(self) -> int:
         return self.stops.next_of(self.tid)

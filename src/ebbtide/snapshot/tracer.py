@@ -257,6 +257,9 @@ class Tracer:
             task.writes_to = None
             task.set_registers(registers)
         elif number == AT_SYSCALL:
+            if check := task.at_next_call:
+                task.at_next_call = None
+                check(task.registers())
             interrupted.on_entry(tree, task)
         elif event in BIRTHS:
             self._on_birth(task)

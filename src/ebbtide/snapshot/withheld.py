@@ -19,9 +19,10 @@ from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import Create, Rename, SetAttributes
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
-from ebbtide.snapshot.ptrace import Task
+from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.setup import HOME, Withheld, is_within
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 
 _LIKENESSES = "withheld-files"  # has each by the path of its link
 _NEED_CONTENTS = "link", "execve", "truncate"  # how the names of those calls begin
@@ -35,10 +36,10 @@ def at(link: str) -> Withheld | None:
     return None
 
 
-def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> None:
+def on_path(tree: Tree, task: Task, name: str, registers: Registers, paths: list[NamedPath]) -> None:
     if name.startswith("rename") and paths[1:]:
         return _check_rename(tree, paths[0].host, paths[1].host)
-    path = paths[0]
+    path, arguments = paths[0], registers.arguments
     is_followed = path.links and Withheld.parse(tree.view.inside(path.host))
     link = path.links[-1] if is_followed else _link_of(tree, path.host) or path.host
     if not (file := is_within(link, tree.view.job_folder) and at(link)) or name.startswith("unlink"):
@@ -50,7 +51,9 @@ def on_path(tree: Tree, task: Task, name: str, arguments: tuple[int, ...], paths
     if is_read and _means_the_machines_own(tree, path, link, file):
         path.host, path.needs_namespaces, path.is_redirected = file.path, True, True
         return None
-    if name.startswith(_NEED_CONTENTS) or (opens and not (flags or 0) & (os.O_WRONLY | os.O_TRUNC)):
+    if opens and is_read:
+        _allow_only_a_close(tree, task, name, registers, file)
+    elif name.startswith(_NEED_CONTENTS) or (opens and not (flags or 0) & (os.O_WRONLY | os.O_TRUNC)):
         raise CannotGoOn(file.on_need(tree.setup.job))
     shown = Path(tree.view.home, _LIKENESSES + tree.view.inside(link))
     if opens and (flags or 0) & os.O_TRUNC:
@@ -72,6 +75,23 @@ def on_descriptor(tree: Tree, task: Task, name: str, path: str) -> None:
             task.if_it_succeeds(lambda _: _take_attributes(tree, link, file, os.stat(path)))
         elif name not in ("fchown", "flock", "fcntl", "statx"):
             raise CannotGoOn(file.on_need(tree.setup.job))
+
+
+def _allow_only_a_close(tree: Tree, task: Task, name: str, registers: Registers, file: Withheld) -> None:
+    """C programs open a file to see whether it exists. Reads do not stop, so the thread's very next call must close it.
+
+    The descriptor is one that cannot be read, in case another thread tries meanwhile.
+    """
+
+    def check(descriptor: int, call: Registers) -> None:
+        if (call.number, as_int(call.arguments[0])) != (CALL_NUMBERS["close"], descriptor):
+            raise CannotGoOn(file.on_need(tree.setup.job))
+
+    def watch(descriptor: int) -> None:
+        task.at_next_call = partial(check, descriptor)
+
+    task.change_arguments(registers, {1 if name == "open" else 2: os.O_PATH | os.O_CLOEXEC})
+    task.if_it_succeeds(watch)
 
 
 def _check_rename(tree: Tree, old: str, new: str) -> None:

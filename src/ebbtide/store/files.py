@@ -7,7 +7,6 @@ from msgspec import Struct
 from ebbtide.store.chunks import Span
 
 ABOVE = "_parent"  # stands for ".." in the name of a file that lies above the working directory
-KEPT_FOLDER = ".ebbtide-kept"  # in a user's folder: what syncs have moved out of their way
 
 
 class StoredFile(Struct, frozen=True):

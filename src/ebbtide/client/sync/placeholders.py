@@ -7,7 +7,7 @@ from ebbtide.client.sync import contents
 from ebbtide.client.sync.contents import status
 from ebbtide.client.sync.folder import Folder
 from ebbtide.client.sync.listing import shown
-from ebbtide.store.files import KEPT_FOLDER
+from ebbtide.snapshot.stand_in import KEPT_FOLDER
 from ebbtide.store.trees import Entry
 
 
