@@ -1,5 +1,6 @@
 """The jobs in the stored cluster. Their arithmetic is exact, so every processor gives the same answers."""
 
+import os
 import time
 from pathlib import Path
 
@@ -8,13 +9,18 @@ import numpy as np
 import ebbtide
 
 
+def nap(job, block):
+    """While its brake exists, a job crawls once it has begun. So a busy host cannot let it end too soon."""
+    time.sleep(0.5 if block.iteration > 12 and os.path.exists(job.brake) else job.nap_s)
+
+
 class Chain(ebbtide.Job):
     """Every value depends on all earlier ones and on constant data, so a lost or repeated iteration shows."""
 
     blocks = 4
 
-    def __init__(self, iterations=12, nap_s=0.0, fail_at=None):
-        self.iterations, self.nap_s, self.fail_at = iterations, nap_s, fail_at
+    def __init__(self, iterations=12, nap_s=0.0, fail_at=None, brake=""):
+        self.iterations, self.nap_s, self.fail_at, self.brake = iterations, nap_s, fail_at, brake
 
     def constant(self, block):
         return {"weights": np.arange(1, 6, dtype=np.int64) * (block.index + 2)}
@@ -24,8 +30,10 @@ class Chain(ebbtide.Job):
 
     def step(self, block, state):
         if block.index == 0:
-            time.sleep(self.nap_s)
-            if block.iteration == self.fail_at:
+            nap(self, block)
+            if self.fail_at and (
+                os.path.exists(f"{self.brake}.fail") if self.brake else block.iteration == self.fail_at
+            ):
                 raise ArithmeticError("the chain broke")
             if block.iteration == 0:
                 print("the chain has begun")
@@ -45,15 +53,17 @@ class Plate(ebbtide.Job):
 
     blocks = 4
 
-    def __init__(self, iterations=12, nap_s=0.0):
+    def __init__(self, iterations=12, nap_s=0.0, brake=""):
         self.grid, self.iterations, self.nap_s = ebbtide.Grid((8, 8), self.blocks), iterations, nap_s
+        self.brake = brake
 
     def setup(self, block):
         rows, columns = self.grid.indices(block)
         return {"u": self.grid.pad(block, rows * 8.0 + columns)}
 
     def step(self, block, state):
-        time.sleep(self.nap_s if block.index == 0 else 0)
+        if block.index == 0:
+            nap(self, block)
         u = state["u"]
         self.grid.exchange(block, u)
         u[1:-1, 1:-1] = (u[:-2, 1:-1] + 2 * u[2:, 1:-1] + 3 * u[1:-1, :-2] + 5 * u[1:-1, 2:] + 1) % 1009
@@ -66,8 +76,8 @@ class Plate(ebbtide.Job):
 class Notebook(Chain):
     """Keeps variables outside its state, and writes files. Releases before 0.4.0 stored neither."""
 
-    def __init__(self, iterations=12, nap_s=0.0):
-        super().__init__(iterations, nap_s)
+    def __init__(self, iterations=12, nap_s=0.0, brake=""):
+        super().__init__(iterations, nap_s, brake=brake)
         self.steps, self.random = [], np.random.default_rng(7)
 
     def step(self, block, state):

@@ -85,8 +85,13 @@ def run_jobs(cluster, client):
     def end_three(suffix):
         failed = submit(f"failed{suffix}", "Chain", **SLOW, fail_at=45)
         client.cancel(once_saved(submit(f"cancelled{suffix}", "Chain", **SLOW)))
+        if brake := SLOW.get("brake"):
+            once_saved(failed)
+            Path(f"{brake}.fail").touch()
         client.wait(submit(f"completed{suffix}", "Chain"))
         client.wait(failed)
+        if brake:
+            os.unlink(f"{brake}.fail")
 
     end_three("-archived")
     client.wait(submit("plate-archived", "Plate"))
@@ -110,7 +115,7 @@ def whole(kind, **params):
 
 def describe(client, status):
     """What the release says of one job, beside what the job computes when it runs to its end with no cluster."""
-    params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at")}
+    params = {key: value for key, value in status.spec.params.items() if key not in ("nap_s", "fail_at", "brake")}
     return {
         "status": msgspec.to_builtins(status),
         "logs": [line.text for line in client.logs(status.id)],
@@ -180,7 +185,8 @@ def pack(directory, private, expected, destination):
 
 def make(scratch, destination):
     if not (is_packed := destination.endswith(".tar.gz")):
-        SLOW["nap_s"] = 0.06  # so that no job ends too soon on a busy host
+        SLOW["brake"] = f"{scratch}/brake"
+        Path(SLOW["brake"]).touch()
     with up(from_table({"directory": f"{scratch}/cluster", **SETTINGS}, ClusterConfig)) as cluster:
         client = cluster.client()
         run_jobs(cluster, client)

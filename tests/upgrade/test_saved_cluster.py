@@ -19,6 +19,7 @@ def store(install, folder):
     subprocess.run(
         [install.folder / "bin/python", "-B", MAKER, folder, folder / "expected.json"], cwd=folder, check=True
     )
+    (folder / "brake").unlink()
     stored = SimpleNamespace(**json.loads((folder / "expected.json").read_text()))
     stored.ended = [name for name, job in stored.jobs.items() if job["status"]["state"] in ENDED]
     return stored
