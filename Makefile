@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
-# Tests of whole clusters often wait, so even two cores carry four. A large host keeps a quarter of its cores spare.
-JOBS ?= $(shell $(PYTHON) -c "import os; print(min(24, max(4, len(os.sched_getaffinity(0)) * 3 // 4)))")
+# A test of a whole cluster needs about a core. With two on each core, some run out of time.
+JOBS ?= $(shell $(PYTHON) -c "import os; print(min(24, max(2, len(os.sched_getaffinity(0)) * 3 // 4)))")
 PYTEST = PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal --durations 10
 
 .PHONY: demo test test-slow test-all lint

@@ -64,6 +64,7 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
 
 
 @pytest.mark.parametrize(("charges", "cliff"), [(LIGHT_RANKS, 1500), (None, 2000)], ids=["light ranks", "usual ranks"])
+@pytest.mark.long
 def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_they_had_borrowed(charges, cliff):
     """By its cliff, the first job has earned the slack to give up the machines that it will need."""
     first = replace(job("first", [(0, 3.0), (cliff, 3.0), (cliff + 1, 150.0)], 0.6, cliff + 400, most=96), workers=48)

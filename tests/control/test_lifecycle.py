@@ -82,6 +82,7 @@ def disturb(world: World, job: Job, draw: random.Random) -> None:
         coordinator.failed = "a typo"
 
 
+@pytest.mark.long
 def test_random_events_take_every_transition_in_the_table_and_need_no_other(monkeypatch: pytest.MonkeyPatch) -> None:
     untaken, draw = {(state, event) for state, row in TRANSITIONS.items() for event in row}, random.Random(0)
 

@@ -97,6 +97,7 @@ def test_simulating_the_example_workload(checkout):
     assert "dedicated" in shell(judge, checkout)
 
 
+@pytest.mark.long
 def test_replaying(checkout):
     (checkout / "workloads" / "desk.json").write_text(json.dumps(SHORT))
     _, first, answers, _ = listings("docs/simulating.md", "sh")

@@ -38,7 +38,6 @@ def test_a_signal_to_one_worker_neither_ends_nor_fails_the_job(start_scenario):
     scenario.assert_ends_right(rollbacks=3)
 
 
-@pytest.mark.story
 def test_the_job_outlives_its_first_worker_its_coordinator_and_their_machine(start_scenario):
     """No process is so special that the job cannot do without it."""
     scenario = start_scenario()
