@@ -108,5 +108,7 @@ def test_a_keeper_that_was_dismissed_just_before_it_was_wanted_again_is_started_
     """The later order crosses the agent's report, and so lacks the identity that a new keeper needs."""
     story = tell(iterations=10_000)
     story.await_copies(1)
+    story.world.records.holder.core.agents.resend_all()
+    story.world.run(3)
     story.world.cloud.agents[story.machines[0]]._keep([], {})
     story.world.until(lambda: len(story.times("copy")) > 2, within_s=90)
