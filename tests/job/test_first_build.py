@@ -89,6 +89,14 @@ def test_a_build_that_would_change_a_file_elsewhere_is_stopped_unless_that_is_un
     assert contents(tmp_path) != before
 
 
+def test_a_build_may_make_the_folder_that_matplotlib_makes_when_it_is_imported(tmp_path, project, monkeypatch):
+    (home := tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(home))
+    write(project, {"job.py": JOB.format(f"{IMPORTS}os.makedirs(os.path.expanduser('~/.config/matplotlib'))")})
+    build()
+    assert (home / ".config/matplotlib").is_dir()
+
+
 def test_blocks_run_the_modules_as_they_were_submitted(project, monkeypatch, result_after_edits):
     ways = {  # a module's file, and code that loads it as `found`
         "popped/a.py": "sys.path.insert(0, 'popped'); import a as found; sys.path.pop(0)",

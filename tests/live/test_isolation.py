@@ -135,6 +135,21 @@ def test_a_job_changes_only_the_unsaved_paths_that_the_operator_offers(connect, 
     assert "isolation.writable" in run(site / "table").error and (site / "table").read_text() == "7"
 
 
+def test_a_stop_for_an_outside_change_offers_a_resume_only_where_that_goes_on(connect, case, site):
+    erin = connect("erin")
+    (site / "common/locks").mkdir()
+    (site / "common/locks").chmod(0o777)
+
+    def stopped(path):
+        return erin.wait(erin.run(["touch", str(path)], 1, directory=case).id, PATIENCE_S)
+
+    job = stopped(site / "common/locks/mesh")
+    assert job.error.endswith(f"a lock, go on with `ebbtide resume {job.id} --unsaved {site}/common/locks`")
+    erin.resume(job.id, unsaved=[f"{site}/common/locks"])
+    assert erin.wait(job.id, PATIENCE_S).state == "completed" and (site / "common/locks/mesh").exists()
+    assert "or in $TMPDIR. Or have an operator add its folder" in stopped(site / "lock").error
+
+
 def disturb(client, job):
     """A save, a move, a rollback and a resume."""
     eventually(lambda: client.job(job).saved or client.job(job).error, PATIENCE_S)

@@ -39,6 +39,7 @@ class Site:
             (self.top / "home" / name).symlink_to(f"real{name}")
         (self.top / "home/real.profile").touch()
         (self.top / "home/real.cache/anothers").mkdir(parents=True)
+        (self.top / "home/.config/matplotlib/stylelib").mkdir(parents=True)
         (self.top / "private").chmod(0o600)
         (self.top / "env").symlink_to("home/link")
         (self.top / "home/link").symlink_to("env")
@@ -96,6 +97,7 @@ def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
         "print(os.path.realpath(f'{TOP}/home/key', strict=True), os.path.isdir(f'{TOP}/cluster'))": "/home/key True",
         "open('/dev/stdout', 'w').write('printed'); open('/dev/null', 'w'); open('/dev/shm/a', 'w')": "printed",
         "open(f'{TOP}/home/.cache/a', 'w'); print(os.listdir(f'{TOP}/home/.cache'))": "['a']",
+        "os.makedirs(rc := f'{TOP}/home/.config/matplotlib', exist_ok=True); print(os.listdir(rc))": "[]",
         "print(os.path.exists(f'{TOP}/home/.profile'))": "False",
         "print(bool(ctypes.CDLL(None).tmpfile()), os.geteuid() != 0)": "True True",
     }

@@ -8,7 +8,8 @@ from collections.abc import Iterable, Sequence
 from fnmatch import fnmatchcase
 
 # What a cluster adds to each job's own. CP2K's matrix library and MPICH's launcher use /tmp, whatever TMPDIR says.
-USUAL = ("~/.cache/*", "/tmp/.libxsmm.*", "/tmp/hydra_hwloc_xmlfile_*")
+# Matplotlib makes its folder of settings whenever it is imported.
+USUAL = ("~/.cache/*", "~/.config/matplotlib", "/tmp/.libxsmm.*", "/tmp/hydra_hwloc_xmlfile_*")
 _MOST_BYTES = 3000  # of one job's, which must fit a request to resume it, and the order of each of its tasks
 
 

@@ -21,7 +21,8 @@ _CLOSED = "~", "/run", "/dev/shm", "/dev/pts", "/dev/ptmx", "/dev/mqueue"
 _OF_THE_SYSTEM = "/run/systemd", "/run/udev", "/run/nscd", "/etc/resolv.conf"  # for names of users, hosts and devices
 _TEMPORARY = "/tmp", "/var/tmp"  # private folders keep appearing there, so these are never allowed whole
 # Ordinary scripts read these unasked. They are no input of a job, so each rank has its own in their place.
-_PERSONAL = ".cache", ".profile", ".bash_profile", ".bash_login", ".bashrc", ".bash_logout", ".gitconfig", ".condarc"
+PERSONAL_FOLDERS = ".cache", ".config/matplotlib"
+_PERSONAL_FILES = ".profile", ".bash_profile", ".bash_login", ".bashrc", ".bash_logout", ".gitconfig", ".condarc"
 _PACKAGE = str(Path(__file__).parents[1])
 _ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py", "libexec/pyenv"
 
@@ -34,7 +35,8 @@ class Wall:
         self.places: dict[str, bool] = {}  # the rank may read each, and all below it. True for a folder
         self.passages: dict[str, bool] = {}  # the folders above those. True if the rank may list it
         self.links: dict[str, str] = {}  # the text of each symbolic link in a passage that the rank may follow
-        self.personal = {os.path.realpath(os.path.expanduser(f"~/{name}")): name for name in _PERSONAL}
+        personal = *PERSONAL_FOLDERS, *_PERSONAL_FILES
+        self.personal = {os.path.realpath(os.path.expanduser(f"~/{name}")): name for name in personal}
         self._hidden = _real(isolation.hidden)
         self._closed = self._hidden | _real(_CLOSED) - {"/"}
         programs = list(filter(os.path.isabs, programs))
@@ -47,13 +49,17 @@ class Wall:
         for path in *named, *programs:
             self._add_links(path)
         offered = _real(isolation.writable)
-        offered = {*filter(self.place_of, offered), *(one for one in self.places if _is_in_any(one, offered))}
-        self.writable = sorted(one for one in offered if any(_is_in_any(path, [one]) for path in unsaved))
+        self._offered = {*filter(self.place_of, offered), *(one for one in self.places if _is_in_any(one, offered))}
+        self.writable = sorted(one for one in self._offered if any(_is_in_any(path, [one]) for path in unsaved))
         self.unsaved = [path for path in unsaved if _is_in_any(path, self.writable)]
 
     def hides(self, path: str) -> bool:
         """Whether the path is the cluster's own, or another job's."""
         return _is_in_any(path, self._hidden)
+
+    def offers(self, path: str) -> bool:
+        """Whether the job may have this unsaved path."""
+        return _is_in_any(path, self._offered)
 
     def place_of(self, path: str) -> str | None:
         while path and path not in self.places:
