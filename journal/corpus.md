@@ -41,6 +41,20 @@ Eight jobs that pass data through files or a memory map gave `mpiexec`'s answer.
 A separate run took 32 ported solvers through a shrink and through a kill, 16 at a time, and 63 of the 64 were right. The other had not ended after 60 s. Each of its ranks saves, renames and removes a file outside its directory in every step.
 Run apart, it ended, at about 45 ms an iteration against 15 without the files. So the undo journal's cost is the likely cause.
 
+### Once a job may change only what it owns
+
+`tests/corpus/traits.py` now lists the flags that a job needs. Such a job runs twice. With its flags it is disturbed like any other, and the user's files outside must stay as they were.
+Without them it must stop and name a flag, with those files unchanged, and then be right once it is resumed as its error advises. A job that is listed but needs no flag fails too, so the lists cannot grow idly.
+
+| site | jobs | right when disturbed | stopped by name with no flag | differed |
+| --- | --- | --- | --- | --- |
+| Root | 708 | 708 | 59: 53 need `--own`, and 9 `--folders one` | 0 |
+| No shared file system | 72, most with files | 65. The other 7 share files between blocks, and cannot run there. | 29 | 0 |
+| An ordinary user with no namespaces | 13 | 13 | 1 | 0 |
+| `ebbtide.run`, undisturbed | 54 | 54 | | 0 |
+
+The runs were made in parts, on three busy cores. The first lists were wrong for 14 jobs: 11 stopped for a flag that they lacked, and 3 had one that they did not need. Only the lists were changed, and the 11 were then right.
+
 ## What it found
 
 - `ebbtide.run` could not construct a job that held an array or a pointer of ctypes, or used `wrapt`: 26 jobs. Their classes seemed to be the user's own.
@@ -57,6 +71,8 @@ Run apart, it ended, at about 45 ms an iteration against 15 without the files. S
 - In a hook, `ebbtide.once` now refuses arguments that are not values. So 24 jobs that passed it functions or subclasses of arrays now make the call in the constructor, as the changelog says.
 
 ## Checkpoints of 0.5.0
+
+**Superseded:** [every job of 0.5.0 now repeats from `setup`](bugs/job-of-0-5-0-resumes-with-its-error.md).
 
 We also let 0.5.0 run and save half of each of 284 jobs, and gave its blocks to new ranks. 54 went on to the right answer, 220 asked to repeat from `setup`, and one crashed. Nine went on to another answer than a whole run of today's.
 Six of those are tests of 0.5.0's own silent known issues: it had already computed them wrongly, or saved no trace of the variable. The changelog says to submit such a job anew.

@@ -23,6 +23,8 @@ The last row is after the edit. It looks worst, but has nothing to guess. We als
 No old script changes its answer unasked, since every one passes an object. It stops, with the edit and with the warning about main blocks.
 
 The ranks now load the job through the same code as on a cluster. The caller learns the number of blocks from one build in a fresh process.
+Three iterations of the heat example took 0.84 s with 8 blocks and 2.9 s with 64, against 0.85 and 3.4 s before, with the same digests (the worst of three runs, on three cores of a busy host).
+The deleted code could also [crash its caller](bugs/run-crashes-its-caller.md).
 
 ## Which parameters
 

@@ -1,5 +1,6 @@
 """Compares `ebbtide.run`, in which each job runs alone from its own files, with the plain run of the corpus."""
 
+import os
 import pickle
 import subprocess
 import sys
@@ -9,8 +10,7 @@ from pathlib import Path
 from tests.corpus.harness import Trial, Verdict, difference
 
 MAIN = """
-import importlib, json, pickle, sys, ebbtide
-sys.path.insert(1, sys.argv[1])
+import importlib, json, pickle, ebbtide
 plan = json.load(open("plan.json"))
 module, _, name = plan["target"].partition(".py:")
 outcome = ebbtide.run_for(plan["steps"], getattr(importlib.import_module(module), name), **plan["params"])
@@ -21,8 +21,8 @@ with open("left", "wb") as file:
 
 
 def _judge_one(name, plain, folder, elsewhere):
-    command = [sys.executable, "-c", MAIN, elsewhere / "site-packages"]
-    done = subprocess.run(command, cwd=folder, capture_output=True, text=True)
+    environment = os.environ | {"PYTHONPATH": str(elsewhere / "site-packages")}
+    done = subprocess.run([sys.executable, "-c", MAIN], cwd=folder, env=environment, capture_output=True, text=True)
     if done.returncode:
         return Verdict("stopped", done.stderr)
     left = pickle.loads((folder / "left").read_bytes())

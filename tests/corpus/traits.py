@@ -10,7 +10,7 @@ WRITE_ELSEWHERE = [
     *("files_elsewhere.*", "*.file_opened_by_c-[234]", "*.file_read_back-[456]", "*.log_with_a_header-*"),
     *("cleared_output.cleared-*", "cleared_output.*_by_*", "*.lock_folder", "*.log_that_only_a_logger_holds-1"),
     *("*-AppendsLines", "*-ShellStatus", "*-SqliteRows", "*-GuardedSnapshot", "*-MappedTally", "*-RollingFiles"),
-    *("*-BestSoFar", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
+    *("*-BestSoFar", "*-WritesFiles", "*-CountsInFiles", "*-CountsThroughOnce", "passing_files.*-elsewhere"),
 ]
 # Several of their blocks write one name, so they need `--folders one`.
 WRITE_ONE_NAME = [
@@ -18,13 +18,14 @@ WRITE_ONE_NAME = [
     "*.ring-offsets-*",
     "*.changed_shipped_file-*",
     "*.compressed_table",
+    "*.file_emptied_by_c",
     "*-CountsInFiles",
 ]
 # They change the job's directory. With no shared file system they need `--folders each`.
 WRITE_IN_DIRECTORY = [
     *("fortran_output.*-unit_never_opened", "fortran_output.*-binary_records", "once.file_with_other_contents-1"),
     *("*.writer_in_the_background-*", "*.changed_shipped_file-1", "*.file_emptied_by_c", "*.file_read_back-[0-3]"),
-    *("written_files.*database*", "*.open_dataset-*", "*.never_closed"),
+    *("*.database*_with_*", "*.two_databases-*", "*.open_dataset-*", "*.never_closed"),
 ]
 # Their blocks use each other's files, so they cannot run at all with no shared file system.
 SHARE_FILES = ["passing_files.*", "*.changed_shipped_file-0", "*.compressed_table", "*.changed_mode"]

@@ -36,7 +36,7 @@ class Effects:
     def _look(self) -> Walk:
         generators = random.getstate(), np.random.get_state(legacy=False)
         process = generators, dict(os.environb), os.getcwd(), _offsets()
-        return walk((self._call, process), lambda _: None, with_globals=True, most_objects=MOST_OBJECTS)
+        return walk((self._call, process), with_globals=True, most_objects=MOST_OBJECTS)
 
 
 def _offsets() -> dict[int, int]:

@@ -11,7 +11,6 @@ import marshal
 import sys
 import types
 import warnings
-from collections.abc import Callable
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -84,13 +83,10 @@ class Walk(NamedTuple):
 
 def fingerprint(root: object, with_globals: bool = False) -> Fingerprint:
     """`with_globals` adds the globals that the user's functions name."""
-    return Fingerprint(*walk(root, lambda one: None, with_globals, MOST_OBJECTS)[:2])
+    return Fingerprint(*walk(root, with_globals, MOST_OBJECTS)[:2])
 
 
-def walk(
-    root: object, name_of: Callable[[Any], str | None], with_globals: bool = False, most_objects: int | None = None
-) -> Walk:
-    """An object for which `name_of` gives a name counts only by that name."""
+def walk(root: object, with_globals: bool = False, most_objects: int | None = None) -> Walk:
     hasher, unreadable = xxh3_128(), []
     stack: list[Any] = [root]
     passed: list[Any] = []  # met, but hashed without regard to their identity
@@ -106,9 +102,6 @@ def walk(
             else:
                 seen[id(one)] = len(seen), one
                 hasher.update(kind.__name__.encode())
-                if name := name_of(one):
-                    hasher.update(name.encode())
-                    continue
                 if kind is np.ndarray and not one.dtype.hasobject:
                     hasher.update(f"{one.shape} {one.dtype} {one.flags.fnc}".encode())
                     hasher.update(one.ravel("A").view(np.uint8).data if one.nbytes else b"")
@@ -141,7 +134,7 @@ def _parts(one: Any, with_globals: bool) -> list[Any]:
         return [public_globals(one)] if with_globals and is_own(one) else [vars(one).get("__name__")]
     if issubclass(kind, type):
         if not (has_own_code(one) or Job in one.__mro__[1:]):  # a job that `type()` has made seems to come from `abc`
-            return [one.__qualname__]  # to read its members would count as a use of a package's settings
+            return [one.__qualname__]
         members = {name: member for name, member in vars(one).items() if name not in _CLASS_CACHES}
         return [one.__qualname__, members, one.__bases__]
     if kind is types.CodeType:

@@ -81,11 +81,11 @@ def forget_idle_calls() -> None:
 
 
 def _all_seen_by(function: object) -> Walk:
-    return walk(function, lambda _: None, with_globals=True, most_objects=MOST_OBJECTS)
+    return walk(function, with_globals=True, most_objects=MOST_OBJECTS)
 
 
 def _all_in(value: object) -> Walk:
-    return walk(value, lambda _: None)
+    return walk(value)
 
 
 def _ties(sees: Walk, args: tuple[Any, ...], holds: Walk) -> list[tuple[int, int]]:
