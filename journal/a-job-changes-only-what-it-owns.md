@@ -51,6 +51,8 @@ The controller refuses an unsaved path that overlaps the cluster's folders. It c
 
 ## Untraced ranks are not confined
 
+A job on a cluster now runs so only if [it says that it may](bugs/untraced-job-reads-the-users-files.md).
+
 Landlock could confine them, but only by errors that a script may ignore. They are never saved or rolled back either: a crash fails the job. So each change happens once, as under `mpiexec`, and
 confining them would add a way to a wrong answer and remove none. The same holds for `ebbtide.run`. Its answer is that of `--folders one`, which a cluster gives too unless it stops by name.
 

@@ -140,7 +140,7 @@ def test_a_job_files_folders_are_relative_to_the_file(tmp_path):
     assert prepare(load_job_config(f"{tmp_path}/case/job.toml")).spec.own == [str(tmp_path / "out")]
 
 
-def test_a_host_without_tracing_takes_edits_but_never_changes_an_own_folder_in_place(tmp_path):
+def test_a_host_without_tracing_takes_edits_but_never_mistakes_the_users_files_for_the_copy(tmp_path):
     write(tmp_path, {"case/go": "", "case/.ebbtideignore": "go", "out/log": ""})
     start = f"""
 import errno, pathlib
@@ -155,7 +155,16 @@ conftest.quick_cluster(pathlib.Path({str(tmp_path)!r}))
             ["sh", "-c", f"echo a > {tmp_path}/out/log"], 1, directory=tmp_path / "case", own=[tmp_path / "out"]
         )
         assert "--own needs a tracer" in client.wait(job.id, 120).error and not (tmp_path / "out/log").read_text()
-        job = client.run(["sh", "-c", "until [ -s go ]; do sleep 0.1; done"], 2, directory=tmp_path / "case")
+        write(tmp_path, {"case/restart": "old"})
+        job = client.run(
+            ["sh", "-c", f"echo new > restart; cat {tmp_path}/case/restart"], 1, directory=tmp_path / "case"
+        )
+        assert "submit it again with `--untraced`" in client.wait(job.id, 120).error
+        words = "run", "-C", cluster.directory, "-n", 1, "--untraced", "cat", "restart"
+        assert run_command(*words, cwd=tmp_path / "case").stdout == "old"
+        job = client.run(
+            ["sh", "-c", "until [ -s go ]; do sleep 0.1; done"], 2, directory=tmp_path / "case", untraced=True
+        )
         eventually(lambda: client.job(job.id).state == "running")
         write(tmp_path, {"case/go": "now"})
         client.put(job.id, tmp_path / "case/go")

@@ -88,8 +88,25 @@ def test_files_appear_while_the_job_runs_and_an_edit_is_named_once(start, job, c
     eventually(lambda: not first.exists(), PATIENCE_S)
     go.touch()
     assert (process.wait(PATIENCE_S), (case / "deck").read_text()) == (0, "newest")
-    assert re.findall("`(ebbtide put.*)`", said.read_text()) == [f"ebbtide put {job} deck"]
+    assert re.findall("`(ebbtide put.*)`", said.read_text()) == [f"ebbtide put {job} {case}/deck"]
     assert set(os.listdir(case)) == {"deck", "log", "last.0", f"step.{(case / 'last.0').read_text().strip()}"}
+
+
+def test_the_command_for_an_edit_works_in_any_folder(start, cluster, case, tmp_path):
+    for folder in case, tmp_path:
+        (folder / "-deck").write_text("old")
+    (tmp_path / "mesh").write_text("old")
+    (case / "mesh").symlink_to(tmp_path / "mesh")
+    with open(said := tmp_path / "said", "w") as file:
+        process = start("until grep -q new mesh && grep -q new ./-deck; do sleep 0.1; done", stderr=file)
+    eventually(lambda: "submitted" in said.read_text(), PATIENCE_S)
+    for path in case / "-deck", case / "mesh":
+        path.write_text("newer")
+    eventually(lambda: said.read_text().count("ebbtide put") == 2, PATIENCE_S)
+    variables = {"PATH": f"{BIN}:{os.defpath}", "EBBTIDE_CLUSTER": str(cluster.directory)}
+    for command in re.findall("`(ebbtide put.*)`", said.read_text()):
+        subprocess.run(command, shell=True, cwd=tmp_path, env=os.environ | variables, check=True)
+    assert process.wait(PATIENCE_S) == 0
 
 
 def test_a_run_can_be_submitted_while_another_syncs_the_same_directory(start, cluster, client, job, case, go):

@@ -12,8 +12,9 @@ from msgspec import structs
 
 from ebbtide.base import unsaved
 from ebbtide.snapshot import fence
-from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.errors import CannotGoOn, Unfit
 from ebbtide.snapshot.ptrace import syscall
+from ebbtide.snapshot.setup import Mode, Setup
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 
@@ -211,3 +212,15 @@ def test_an_open_input_is_checked_at_a_restore_even_if_it_is_newer_than_the_job(
 
 def test_a_rank_moves_with_an_input_that_it_has_opened_to_write_and_with_an_unsaved_log(host):
     assert host.run(moved_with_open_files) == ("old", "late\n")
+
+
+@pytest.mark.parametrize(
+    ("given", "offered"), [("", "solver.k2Xa"), ("solver.9qLm", "solver.*"), ("sort", "solver.k2Xa")]
+)
+def test_a_second_random_name_in_a_wide_folder_is_offered_as_a_pattern(tmp_path, given, offered):
+    tmp_path.chmod(0o1777)
+    paths = [f"{tmp_path}/{given}"] * bool(given)
+    setup = Setup(job="j1", number=0, mode=Mode.PLAIN, home="/home", job_folder="/job", given={}, unsaved=paths)
+    with pytest.raises(CannotGoOn) as stop:
+        fence.refuse(setup, f"{tmp_path}/solver.k2Xa")
+    assert shlex.split(str(stop.value).split("`")[-2])[-1] == f"{tmp_path}/{offered}"

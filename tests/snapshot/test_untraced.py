@@ -31,7 +31,9 @@ async def run_and_ask_to_grow(scratch):
     os.chdir(scratch / "code")
     shutil.copy(JOBS / "jobs.py", ".")
     with cluster_for("shared", scratch) as cluster, cluster.client() as client:
-        job = client.submit("jobs.py:Until", {"stop": str(scratch / "stop")}, workers=2, policy="fixed").id
+        job = client.submit(
+            "jobs.py:Until", {"stop": str(scratch / "stop")}, workers=2, policy="fixed", untraced=True
+        ).id
         why = eventually(lambda: client.job(job).unsavable, 100)
         client.scale(job, 3)
         reached = client.job(job).iteration

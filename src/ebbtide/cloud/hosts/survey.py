@@ -69,7 +69,7 @@ def is_confined(traits: Traits, folders: Mapping[str, str]) -> bool:
 def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> Iterator[str]:
     """What the host cannot do, though it can run jobs."""
     if traits.mode == Mode.UNTRACED.value:
-        yield f"Ranks on this host are never saved or moved, since {this_host().why}."
+        yield f"Jobs need --untraced on this host, and are never saved or moved, since {this_host().why}."
     elif traits.mode == Mode.PLAIN.value:
         yield f"Ranks run in plain mode, and none that began with namespaces can move here, since {this_host().why}."
     elif cluster and cluster.mode not in ("", traits.mode):
