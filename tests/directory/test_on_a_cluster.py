@@ -108,7 +108,10 @@ def test_with_no_shared_file_system(client, pace):
 
     heir = client.submit(f"{copy_of(jobs, pace.parent)}:Paced", from_job=job, keep_iterating=False, variables="new").id
     assert client.wait(heir, PATIENCE_S).state == "completed"
-    assert client.files(heir) == {name: size for name, size in client.files(job).items() if "results" not in name}
+    inherited, is_uncommitted = client.files(heir), (client.job(job).iteration - 1) % 5 != 0
+    for rank in range(3) if is_uncommitted else ():  # SQLite removes its journal only when the rank exits
+        assert inherited.pop(f"{rank}.db-journal")
+    assert inherited == {name: size for name, size in client.files(job).items() if "results" not in name}
 
 
 @pytest.mark.parametrize("name", ["MergesParts", "ReadsTheLog"])
