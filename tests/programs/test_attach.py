@@ -140,7 +140,7 @@ def test_a_home_that_cannot_be_written_costs_only_the_memory_of_what_was_deliver
 
 def test_two_runs_that_write_one_log_both_succeed_and_keep_little(start, client, case, go, tmp_path):
     keys = [f"{tmp_path.name}-{word}" for word in "ab"]
-    script = 'until [ -e "$GO" ]; do echo {0} | tee -a log.lammps; sleep 0.05; done; cp log.lammps {0}'
+    script = 'until [ -e "$GO" ]; do echo {0}; sleep 0.05; done | tee log.lammps; cp log.lammps {0}'
     processes = [start(script.format(key), key=key, stdout=DEVNULL) for key in keys]
     eventually((case / "log.lammps").exists, PATIENCE_S)
     for key in keys:
