@@ -72,8 +72,23 @@ async def test_an_archived_jobs_edit_is_stored_before_the_answer_and_goes_with_t
     assert ChunkReader(blobs).read(file.stored) == b"stopAt writeNow;"
     assert (await rig.ok("GET", f"/v1/jobs/{job}/edits/1"))["state"] == "waiting"
     assert (await rig.ok("POST", f"/v1/jobs/{job}/delete?wait=20"))["erased"]
-    assert (await rig.ask("POST", f"/v1/jobs/{job}/edits", EDIT, key="once"))[0] == 404
+    assert (await rig.ask("POST", f"/v1/jobs/{job}/edits", EDIT, key="late"))[0] == 404
     assert not blobs.keys("jobs/")
+
+
+@pytest.mark.parametrize("is_key_forgotten", [False, True])
+async def test_a_repeat_after_the_jobs_deletion_gets_the_first_answer(rig, leaders, is_key_forgotten):  # noqa: F811
+    await rig.ok("POST", "/v1/pool", {"max_machines": 0})
+    job = (await rig.ok("POST", "/v1/jobs", SUBMISSION))["id"]
+    first = await rig.ok("POST", path := f"/v1/jobs/{job}/edits", EDIT, key="first")
+    await rig.ok("POST", path, EDIT, key="second")
+    if is_key_forgotten:
+        del leaders[-1].core.keys.known["first"]
+    assert await rig.ok("POST", path, EDIT, key="first") == first
+    await rig.ok("POST", f"/v1/jobs/{job}/cancel")
+    assert (await rig.ok("POST", f"/v1/jobs/{job}/delete?wait=20"))["erased"]
+    assert await rig.ok("POST", path, EDIT, key="first") == first
+    assert not open_blobs(rig.leader.blobs).keys("jobs/")
 
 
 @pytest.mark.parametrize(

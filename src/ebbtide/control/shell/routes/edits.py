@@ -33,17 +33,16 @@ async def put(call: Call) -> EditStatus:
     described = files[0].name + (f" and {len(files) - 1} more" if files[1:] else "")
 
     async def ask(stored_for: str | None) -> Job:
-        try:
-            return await apply_to_job(
-                call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for)
-            )
-        except DeletedError:
-            raise UnknownError("the edit was made, and its job has been deleted since") from None
+        return await apply_to_job(call, lambda now: call.commands.put(now, key, call.name, name, described, stored_for))
 
-    job = await ask(None)
-    if edits.number_of(job, name) is None:
-        await call.stored(partial(store_edit, call.leader.resources.blobs, job.full_id, name, files))
-        job = await ask(job.full_id)
+    try:
+        job = await ask(None)
+        if edits.number_of(job, name) is None:
+            await call.stored(partial(store_edit, call.leader.resources.blobs, job.full_id, name, files))
+            job = await ask(job.full_id)
+    except DeletedError as deleted:
+        assert deleted.answer.edit
+        return deleted.answer.edit
     number = edits.number_of(job, name)
     assert number
     return edits.status(job, number)
