@@ -64,6 +64,24 @@ def test_a_log_waits_for_a_new_leader_but_not_for_the_store(has_leader):
         assert texts(LogReader(transport, mock.Mock(id="job", state="running"), False, False)) == ["a\n"]
 
 
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_a_log_waits_for_an_ended_jobs_last_lines_but_does_not_follow_it_once_it_is_resumed(is_resumed):
+    first = api.Logs([api.LogLine.of(printed(0, b"a\n"))], 1, False)
+    last = api.Logs([api.LogLine.of(printed(0, b"a\n", attempt=2) if is_resumed else printed(2, b"b\n"))], 2, True)
+    world = World()
+    status = msgspec.structs.replace(world.status(world.start()), id="job", state="failed")
+    answers = {
+        "job": msgspec.structs.replace(status, state="running") if is_resumed else status,
+        "logs?after=0": first,
+        "logs?after=1": last,
+        "printed?unsaved=0": (nothing := SavedPrintouts(None, [], [], [], None)),
+        "printed?unsaved=1": nothing,
+    }
+    transport = mock.Mock(request=lambda _, path, *__: msgspec.json.encode(answers[path.split("/")[-1].split("&")[0]]))
+    transport.with_patience.return_value = transport
+    assert "".join(texts(LogReader(transport, status, False, False))) == ("a\n" if is_resumed else "a\nb\n")
+
+
 def test_a_manifest_stays_small_and_a_follower_reads_only_what_is_new():
     store, transcript, manifest, followed = CheckpointStore(World().blobs, "job"), Transcript(1, 1), None, []
     lines = [b"%d\n" % number for number in range(SHELF_EXTENTS**2 + 40)]

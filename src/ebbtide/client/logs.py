@@ -8,6 +8,7 @@ import heapq
 import tempfile
 import time
 from collections.abc import Callable, Iterator
+from functools import partial
 from itertools import chain
 from typing import IO, TYPE_CHECKING
 
@@ -67,13 +68,21 @@ class LogReader:
     def _pages(self) -> Iterator[tuple[api.Logs, bool]]:
         """Yields each page, and whether it is the last. It waits for the last lines of a job that has just ended."""
         page = self._page(0, 0.0)
-        while not page.ended and (self._follow or self._job.state in api.ENDED):
+        while not (page.ended or self._follow) and self._is_still_ended():
+            later = self._page(page.next, ASK_EVERY_S)
+            page = msgspec.structs.replace(later, lines=page.lines + later.lines)
+        while not page.ended and self._follow:
             yield page, False
             if callable(self._follow) and not self._follow():
                 page = self._page(page.next, 0.0)
                 break
             page = self._page(page.next, ASK_EVERY_S if callable(self._follow) else POLL_S)
         yield page, True
+
+    def _is_still_ended(self) -> bool:
+        """The log of a job that has been resumed meanwhile would end only with its next run."""
+        ask = partial(self._transport.request, "GET", job_path(self._job.id), None, None)
+        return self._job.state in api.ENDED and parse(ask(), api.JobSummary).state in api.ENDED
 
     def _page(self, after: int, wait_s: float) -> api.Logs:
         path = job_path(self._job.id, f"logs?after={after}&wait={wait_s}")
