@@ -19,4 +19,5 @@ A shared tree's journal has one empty record for each appended file and interval
 checksum, before and after it writes. So a repeated fetch adds nothing, and a killed sync is finished by the next.
 
 **Cost.** A clash fetches the job's whole file once more. The notes of a job that has appended now stay for their 90 days. If they are lost, and others have added to the file
-since, a later fetch into the job's own folder adds its lines again. A job still does not see what another appends while both run.
+since, a later fetch into the job's own folder adds its lines again. With no notes from `run`, as after
+`submit`, a file here that is a start of the job's is taken for its earlier copy, and is replaced and kept as before. A job still does not see what another appends while both run.

@@ -92,15 +92,16 @@ def test_the_script_runs_on_detached_and_as_it_was_submitted(case, tmp_path):
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
-def test_launchers_at_once_that_append_to_one_file_all_keep_their_lines(case, tmp_path, ranks):
-    step = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo $0 >> table"
+@pytest.mark.parametrize("line", ["$0", "same"])
+def test_launchers_at_once_that_append_to_one_file_all_keep_their_lines(case, tmp_path, ranks, line):
+    step = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo {line} >> table; touch -d @99 table"
     loop = f"for n in a b; do srun -n {ranks} sh -c '{step}' $n > {tmp_path}/$n.log 2>&1 & done"
     write(case, {"farm": f"{loop}\nwait\nsort table > sorted"})
     pid = int(run_command("batch", "--parsable", "farm", cwd=case).stdout)
     eventually(lambda: sum("submitted" in log.read_text() for log in tmp_path.glob("?.log")) == 2, 120)
     write(tmp_path, {"go": ""})
     eventually(lambda: has_ended(pid), 120)
-    assert (case / "sorted").read_text() == "a\n" * ranks + "b\n" * ranks
+    assert (case / "sorted").read_text() == "".join(f"{line}\n".replace("$0", n) * ranks for n in "ab")
 
 
 def test_the_script_goes_on_after_its_programs_own_failure(case):
