@@ -48,6 +48,19 @@ def test_a_job_runs_unmoved_to_the_right_answer_and_its_status_says_why(tmp_path
     assert result == run(python_spec("jobs.py:Until", 3, iterations=result[0]), JOBS)[0].result
 
 
+async def status_after_sigterm(reaches_parent):
+    script = 'trap "exit 0" TERM; echo $PPID ready; while sleep 0.01; do :; done'
+    async with Run("/bin/sh", "-c", script, mode=Mode.UNTRACED) as running:
+        await running.until_printed()
+        for pid in [int(running.output.split()[0])] * reaches_parent + [running.rank.pid]:
+            os.kill(pid, signal.SIGTERM)
+        return (await running.rank.ended).status
+
+
+async def test_a_signal_to_every_process_is_a_kill_though_the_rank_catches_it():
+    assert await status_after_sigterm(reaches_parent=True) == -signal.SIGTERM
+
+
 @asynccontextmanager
 async def rank_with(stray):
     script = f'{STRAYS[stray]}; echo ready; until [ -e "$GATE" ]; do sleep 0.01; done; exit 3'

@@ -23,6 +23,7 @@ from ebbtide.snapshot.setup import Command, Ending, Setup
 from ebbtide.snapshot.tracer import promise
 
 _NUMBER = struct.Struct("i")
+_ASK_TO_STOP = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2}
 _KILL_EVERY_S, _KILLS = 0.02, 50  # what outlasts these, such as another user's process, is left to the supervisor
 
 
@@ -127,7 +128,11 @@ class Untraced:
 
 
 def _stay_as_parent(first: int, reports: int) -> NoReturn:
-    """Reports the first process's id and then its status, and reaps orphans until no process is left."""
+    """Reports the first process's id and then its status, and reaps orphans until no process is left.
+
+    A shutdown or a scheduler signals every process. The rank may catch that and stop early with status 0, unseen. But
+    the signal stays pending here, so the rank then counts as killed by it.
+    """
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # the handlers are the worker's
         linux.name_process("ebb-parent")
@@ -137,7 +142,8 @@ def _stay_as_parent(first: int, reports: int) -> NoReturn:
         while True:
             pid, status = os.wait()
             if pid == first:
-                os.write(reports, _NUMBER.pack(os.waitstatus_to_exitcode(status)))
+                sent = signal.sigpending() & _ASK_TO_STOP
+                os.write(reports, _NUMBER.pack(-min(sent) if sent else os.waitstatus_to_exitcode(status)))
     finally:
         os._exit(0)
 
