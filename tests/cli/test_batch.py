@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -244,3 +245,17 @@ def test_a_script_that_calls_a_launcher_is_refused_by_run_at_submission(tmp_path
 def test_a_script_that_only_may_call_one_gets_a_warning(tmp_path, caplog, text, is_warned):
     prepare_script(tmp_path, f"#!/bin/sh\n{text}")
     assert ("ebbtide batch" in caplog.text) == is_warned
+
+
+@pytest.mark.parametrize("command", [[sys.executable, "solver.py"], ["./go"]])
+@pytest.mark.parametrize("first_line", ["", "#!/usr/bin/env python3\n"])
+def test_a_python_programs_usage_line_is_not_taken_for_a_call(tmp_path, caplog, command, first_line):
+    write(tmp_path, {"solver.py": f'{first_line}"""Usage:\n\n    mpiexec -n 4 python solver.py\n"""\n'})
+    prepare_script(tmp_path, f"#!/bin/sh\nexec {sys.executable} solver.py", command)
+    assert "ebbtide batch" not in caplog.text
+
+
+def test_a_shell_script_that_another_names_gets_the_warning_too(tmp_path, caplog):
+    write(tmp_path, {"inner.sh": "mpirun -n 2 a\n"})
+    prepare_script(tmp_path, "#!/bin/sh\n. ./inner.sh")
+    assert "ebbtide batch" in caplog.text

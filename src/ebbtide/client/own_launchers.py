@@ -1,7 +1,7 @@
 """Notices at submission that a program's script starts its own ranks, which would fail only after the boot."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from ebbtide.base.tomlfile import ConfigError
@@ -19,14 +19,14 @@ _ADVICE = (
 )
 
 
-def check_launchers(program: Path, arguments: Sequence[str], root: Path, scripts: Sequence[str]) -> list[str]:
-    """Refuses a command that will call a launcher. Returns a remark if one of `scripts`, or an argument, may."""
+def check_launchers(program: Path, arguments: Sequence[str], root: Path, scripts: Mapping[str, str]) -> list[str]:
+    """Refuses a command that will call a launcher. Returns a remark if one of `scripts`, by file name, may."""
     if re.fullmatch(_LAUNCHER, program.name) and not program.is_relative_to(root):
         raise ConfigError(f"`ebbtide run` takes the place of {program.name}; give only the program that it would start")
     text = _own_script(program, arguments, root)
     if not _KNOWS_RANKS.search(text) and "<<" not in text and (call := _CERTAIN_CALL.search(text)):
         raise ConfigError(f"the script calls {call['name']}, {_ADVICE}")
-    calls = (call for script in scripts if (call := _POSSIBLE_CALL.search(script)))
+    calls = (call for name, text in scripts.items() if _is_shells(name, text) and (call := _POSSIBLE_CALL.search(text)))
     return [f"A script may call {call['name']}, {_ADVICE}" for call in calls][:1]
 
 
@@ -41,5 +41,11 @@ def _own_script(program: Path, arguments: Sequence[str], root: Path) -> str:
         return ""
     with open(program, errors="replace", encoding="utf-8-sig") as file:
         text = file.read(1 << 20)
-    is_shells = not text.startswith("#!") or re.search(rf"\b{_SHELL.pattern}\b", text.partition("\n")[0])
-    return text if is_shells and "\0" not in text else ""
+    return text if _is_shells(program.name, text) else ""
+
+
+def _is_shells(name: str, text: str) -> bool:
+    """The patterns know only the shell's grammar. In Python, such a line is part of a docstring."""
+    if text.startswith("#!"):
+        return bool(re.search(rf"\b{_SHELL.pattern}\b", text.partition("\n")[0]))
+    return not name.endswith(".py") and "\0" not in text
