@@ -11,15 +11,16 @@ ending comes back too, a machine that sees the user's directory also sees files 
 
 **Fix.** The bundle lists every name in its folders that it has neither a file nor a placeholder for. Only those mean the machine's own. Older bundles have no such list, and behave as before.
 
-A new name above the directory, such as `../stage1`, has no such list behind it.
+A new name above the directory, such as `../stage1`, has no such list behind it. Nor has one in an ignored folder that is too large for placeholders. And an ignored file that the job
+reads by its absolute path may have been replaced by the job's own later version.
 
 | option | verdict |
 | --- | --- |
 | List the folders above at submission | They can be huge, and a job may read what an earlier stage makes there after the submission. |
 | Stop at a name that is newer than the job | It stops every `ls ..` in a sweep. |
 | Bring such names of a failed ending inside the directory | A program that exits with 1 would leave its results in another place than under `mpiexec`. |
-| **The sync notes the name in `.ebbtide-kept/JOB.above` before it makes it** | Chosen. A machine that sees the name also sees the note, and then takes the name for the job's. The notes go when the job has completed. |
+| **The sync of such an ending first lists its names in `.ebbtide-kept/JOB.later`** | Chosen. A machine that sees a name also sees the list. It takes a new name for the job's, and stops by name at a replaced file. The list goes once a sync has taken the changes back. |
 
-**Cost.** A file that the user makes in the directory while the job runs is no longer seen by its absolute path, as it never was by a relative one. Deleting `.ebbtide-kept` between a failure and its resumption deletes the notes too.
+**Cost.** A file that the user makes in the directory while the job runs is no longer seen by its absolute path, as it never was by a relative one. Deleting `.ebbtide-kept` between a failure and its resumption deletes the list too.
 
 **Tests.** `tests/programs/test_placeholders.py`.

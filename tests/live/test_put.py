@@ -197,3 +197,11 @@ def test_only_those_who_may_steer_can_put_and_an_isolated_job_may_change_what_it
         alice.share(job, "bob", "steer")
         assert bob.put(job, {"new/go": tmp_path / "case/deck"}).number == 1
         assert (ended := alice.wait(job, 120)).state == "completed", ended.error
+
+
+def test_a_stop_file_that_the_job_has_removed_does_not_stay_for_the_next_run(client, tmp_path):
+    job = client.run(["sh", "-c", "until rm EXIT; do sleep 0.1; done"], 1, directory=tmp_path).id
+    write(tmp_path, {"EXIT": "now"})
+    client.put(job, tmp_path / "EXIT")
+    assert client.wait(job, 120).state == "completed" and not client.sync(job, tmp_path).failures
+    assert [str(path.relative_to(tmp_path)) for path in tmp_path.rglob("EXIT")] == [f".ebbtide-kept/{job}/EXIT"]

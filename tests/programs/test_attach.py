@@ -211,3 +211,13 @@ def test_a_failure_that_is_resumed_takes_back_its_changes_and_marks_its_repeats(
     out, err = (process := start()).communicate(timeout=PATIENCE_S)
     assert (process.returncode, os.listdir(case), (case / "mesh").read_text()) == (0, ["mesh"], "mine")
     assert out.endswith(b"ended\n") and b"printed again" in err
+
+
+def test_a_new_folder_with_the_directorys_name_gets_none_of_the_jobs_files(start, client, job, case, go):
+    process = start(f"{BUSY}; echo late > out")
+    until_printed(client, job, "busy")
+    case.rename(case.with_name("old"))
+    case.mkdir()
+    go.touch()
+    assert b"has been moved" in process.communicate(timeout=PATIENCE_S)[1]
+    assert process.returncode == 74 and not os.listdir(case)

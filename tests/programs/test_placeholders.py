@@ -142,3 +142,31 @@ def test_a_program_may_open_an_ignored_file_only_to_see_that_it_exists(run, case
     assert (done := run("./probe and read")).returncode == 1 and f"the job needs {case}/a.h5" in done.stderr
     assert (done := run("./probe")).returncode == 0, done.stderr
     assert [(case / name).read_text() for name in ("backup", "a.h5")] == ["a.h5\n", "new"]
+
+
+def test_a_resumed_job_never_reads_its_later_version_of_an_ignored_file(run, client, case, tmp_path):
+    subprocess.run(["sh", "-ec", BEFORE], cwd=case, check=True)
+    job = run(f"cat {case}/a.h5 > seen; echo later > a.h5; [ -e {tmp_path}/mended ]").stderr.split()[2]
+    (tmp_path / "mended").touch()
+    client.resume(job)
+    assert f"`ebbtide result {job} --files {case}`" in (client.wait(job, PATIENCE_S).error or "")
+    client.save_files(job, case), client.resume(job)
+    assert client.wait(job, PATIENCE_S).state == "completed" and not client.sync(job, case).failures
+    assert [(case / name).read_text() for name in ("seen", "a.h5")] == ["a.h5\n", "later\n"]
+
+
+def test_nor_does_it_find_its_later_file_in_an_ignored_folder_with_too_many_files(client, case, tmp_path, monkeypatch):
+    monkeypatch.setattr(placeholders, "MOST_IN_FOLDERS", 1)
+    subprocess.run(["sh", "-ec", BEFORE], cwd=case, check=True)
+    job = client.run(["sh", "-c", f"echo once >> out/new; [ -e {tmp_path}/mended ]"], 1, directory=case).id
+    assert client.wait(job, PATIENCE_S).exit_status == 1 and not client.sync(job, case).failures
+    (tmp_path / "mended").touch()
+    client.resume(job)
+    assert (ended := client.wait(job, PATIENCE_S)).state == "completed", ended.error
+    assert not client.sync(job, case).failures and (case / "out/new").read_text() == "once\n"
+
+
+def test_the_stop_for_a_renamed_file_gives_the_command_for_its_new_name_too(run, case):
+    subprocess.run(["sh", "-ec", BEFORE], cwd=case, check=True)
+    said = run("mv a.h5 old.h5; cat old.h5").stderr
+    assert all(f"`ebbtide put {said.split()[2]} {case}/{name}`" in said for name in ("a.h5", "old.h5"))

@@ -7,6 +7,7 @@ has those. A rank may remove, rename or replace a placeholder, and a sync does t
 
 import os
 import secrets
+import shlex
 import stat
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,6 +17,8 @@ from pathlib import Path
 from msgspec import structs
 
 from ebbtide.base.beneath import in_pinned_folder, pinned
+from ebbtide.base.continuing import LOCAL_JOB
+from ebbtide.base.job_ids import plain_id
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_events import Create, Rename, SetAttributes
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
@@ -49,12 +52,13 @@ def on_path(tree: Tree, task: Task, name: str, registers: Registers, paths: list
     opens = (flags := open_flags(name, arguments)) is not None and not flags & (os.O_PATH | os.O_DIRECTORY | os.O_EXCL)
     is_read = name.startswith(_LOOKS) or (flags is not None and not flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC))
     if is_read and _means_the_machines_own(tree, path, link, file):
+        _check_not_from_later(tree, file)
         path.host, path.needs_namespaces, path.is_redirected = file.path, True, True
         return None
     if opens and is_read:
-        _allow_only_a_close(tree, task, name, registers, file)
+        _allow_only_a_close(task, name, registers, partial(_need, tree, link, file))
     elif name.startswith(_NEED_CONTENTS) or (opens and not (flags or 0) & (os.O_WRONLY | os.O_TRUNC)):
-        raise CannotGoOn(file.on_need(tree.setup.job))
+        raise _need(tree, link, file)
     shown = Path(tree.view.home, _LIKENESSES + tree.view.inside(link))
     if opens and (flags or 0) & os.O_TRUNC:
         _replace(tree, link, partial(os.mknod, mode=stat.S_IFREG | 0o600))
@@ -74,10 +78,20 @@ def on_descriptor(tree: Tree, task: Task, name: str, path: str) -> None:
         if name.startswith(_SET_ATTRIBUTES):
             task.if_it_succeeds(lambda _: _take_attributes(tree, link, file, os.stat(path)))
         elif name not in ("fchown", "flock", "fcntl", "statx"):
-            raise CannotGoOn(file.on_need(tree.setup.job))
+            raise _need(tree, link, file)
 
 
-def _allow_only_a_close(tree: Tree, task: Task, name: str, registers: Registers, file: Withheld) -> None:
+def _need(tree: Tree, link: str, file: Withheld) -> CannotGoOn:
+    """The job resumes from its last save, to which the user's folder has been brought. A rename may be in that."""
+    job, stand_in = tree.setup.job, tree.setup.stand_in
+    cause, now = file.on_need(job), link.removeprefix(stand_in.real_copy) if stand_in and stand_in.above else file.path
+    if now != file.path and job not in ("", LOCAL_JOB):
+        command = shlex.join(["ebbtide", "put", plain_id(job), now])
+        cause += f".\nThe job has renamed it. If yours has been renamed too, use `{command}` instead"
+    return CannotGoOn(cause)
+
+
+def _allow_only_a_close(task: Task, name: str, registers: Registers, stop: Callable[[], CannotGoOn]) -> None:
     """C programs open a file to see whether it exists. Reads do not stop, so the thread's very next call must close it.
 
     The descriptor is one that cannot be read, in case another thread tries meanwhile.
@@ -85,7 +99,7 @@ def _allow_only_a_close(tree: Tree, task: Task, name: str, registers: Registers,
 
     def check(descriptor: int, call: Registers) -> None:
         if (call.number, as_int(call.arguments[0])) != (CALL_NUMBERS["close"], descriptor):
-            raise CannotGoOn(file.on_need(tree.setup.job))
+            raise stop()
 
     def watch(descriptor: int) -> None:
         task.at_next_call = partial(check, descriptor)
@@ -99,7 +113,7 @@ def _check_rename(tree: Tree, old: str, new: str) -> None:
     if not (is_within(old, tree.view.job_folder) and (stand_in := tree.setup.stand_in)):
         return
     if (file := at(old)) and not is_within(new, tree.view.job_folder):
-        raise CannotGoOn(file.on_need(tree.setup.job))
+        raise _need(tree, old, file)
     own = old.removeprefix(stand_in.real_copy)
     if folder := next((folder for folder in stand_in.above if is_within(folder, own)), None):
         raise CannotGoOn(
@@ -113,7 +127,17 @@ def _means_the_machines_own(tree: Tree, path: NamedPath, link: str, file: Withhe
     is_absolute = path.text.startswith("/") and not is_within(path.text, HOME)
     has_stayed = tree.setup.stand_in and link == tree.setup.stand_in.real_copy + file.path
     is_asked_for = file.why == "ignored" and (is_absolute or any(one != link for one in path.links))
-    return bool(is_asked_for and has_stayed) and os.path.isfile(file.path)
+    is_there = os.path.isfile(file.path) or (tree.setup.stand_in and tree.setup.stand_in.is_from_later(file.path))
+    return bool(is_asked_for and has_stayed and is_there)
+
+
+def _check_not_from_later(tree: Tree, file: Withheld) -> None:
+    if (stand_in := tree.setup.stand_in) and stand_in.is_from_later(file.path):
+        fetch = shlex.join(["ebbtide", "result", plain_id(tree.setup.job), "--files", stand_in.directory])
+        raise CannotGoOn(
+            f"the job needs {file.path} as it was, but that was changed when the job last stopped. "
+            f"Take the change back with `{fetch}`, and resume the job"
+        )
 
 
 def _make_likeness(tree: Tree, shown: Path, file: Withheld, changed_ns: int) -> None:

@@ -8,6 +8,7 @@
     hard_links.py     keeps the names of one file together
     contents.py       compares and writes one file
     kept.py           moves the user's files out of the way, and remembers where each has gone
+    later.py          tells a resumed job which of the user's files have come from its own ending
     notes.py          what earlier syncs have done, so that the next takes only the changes
     outcome.py        what this one has done
 
