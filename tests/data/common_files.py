@@ -54,14 +54,6 @@ class OneMap(Writes):
             assert (block.cache[:, block.index] == state["sums"]).all()
 
 
-class OneHdf5File(Writes):
-    def cache(self, block):
-        return ebbtide.once(h5py.File, "out.h5", "w")
-
-    def write(self, block, state):
-        block.cache[f"{block.index}-{block.iteration}"] = block.iteration
-
-
 class OnceInSteps(Writes):
     def write(self, block, state):
         ebbtide.once(open, "log", "w").write(f"{block.index}-{block.iteration}\n")
@@ -171,14 +163,6 @@ class DrawnInConstructor(DrawnSettings):
 
     def cache(self, block):
         pass
-
-
-class OwnDatasets(Writes):
-    def cache(self, block):
-        return h5py.File("out.h5", "a").require_dataset(str(block.index), (8,), int)
-
-    def write(self, block, state):
-        block.cache[block.iteration % 8] = block.iteration
 
 
 class ConsumesByFullPath(Writes):

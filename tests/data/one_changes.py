@@ -1,7 +1,6 @@
 """Jobs in which all blocks come across a file at the start, and one goes on with it."""
 
 import ctypes
-import fcntl
 import os
 import time
 from contextlib import suppress
@@ -133,13 +132,3 @@ class TakesTheLead(Writes):
 
     def result(self, block, state):
         return block.allreduce(self.leads)
-
-
-class LocksToLead(TakesTheLead):
-    def cache(self, block):
-        return open("lock", "w")
-
-    def write(self, block, state):
-        with suppress(BlockingIOError):
-            getattr(fcntl, self.how)(block.cache, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            self.leads += 1

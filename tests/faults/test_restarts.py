@@ -51,6 +51,8 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
         client.resume(job)
         anew = eventually(lambda: [one for one in injector.recorded("controller", "term") if one["restore"] is None])
         attempt = anew[-1]["term"]
+        assert client.job(job).rollbacks == 2  # one for each of its checkpoints
+        assert client.state(job, 0)["total"] > sum(range(100))
 
         eventually(
             lambda: [
@@ -60,7 +62,6 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
                 if one["term"] == attempt
             ]
         )
-        rollbacks = client.job(job).rollbacks
         worker = next(task for task in client.seats(job) if task.role == "worker")
         assert injector.task("kill_worker", job, worker)
         eventually(lambda: client.job(job).term > attempt)
@@ -68,7 +69,7 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
 
         brake.unlink()
         assert client.wait(job, 120).state == "completed" and client.result(job) == sum(range(4000))
-        assert client.job(job).rollbacks == rollbacks + 1
+        assert client.job(job).rollbacks == 3
         outputs = client.outputs(job)
         (log,) = client.save_files(job, tmp_path / "fetched")
     assert sorted(log.read_text().splitlines()) == sorted(f"{block} {n}" for n in range(4000) for block in range(2))

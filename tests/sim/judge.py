@@ -151,9 +151,9 @@ class Judge:
         demand(facts[0] == facts[1], "%s is shown as %s, and recorded as %s", name, *facts)
 
     def announcements(self):
-        """The job, attempt and iteration of each checkpoint that a coordinator has announced in the store."""
-        found = (re.match(r"jobs/(\w+)/offers/(\d+)/(\d+)-", key) for key in self.blobs.objects)
-        return [(match[1], int(match[2]), int(match[3])) for match in found if match]
+        """The job, attempt and iteration of each checkpoint that the store announces, and whether it is final."""
+        found = (re.match(r"jobs/(\w+)/offers/(\d+)/(\d+)-[01]([01])", key) for key in self.blobs.objects)
+        return [(match[1], int(match[2]), int(match[3]), match[4] == "1") for match in found if match]
 
     def deciding(self, leader_term, batch):
         """A leader ends no attempt without the checkpoints that were announced before it took over."""
@@ -170,10 +170,9 @@ class Judge:
                 continue
             name = facts["job"]
             ending = leader_term.core.jobs[name].record.failed_ending  # which is kept beside the last checkpoint
-            stored = ending.iteration if ending and ending.term == attempt else None
+            announced = leader_term.announced_before - {ending and (name, ending.term, ending.iteration, True)}
             if not self.jobs[name].damaged and (name, attempt) not in leader_term.failed_searches:
-                lost = [at for *of, at in leader_term.announced_before if of == [name, attempt] and at > kept]
-                lost = [at for at in lost if at != stored]
+                lost = [at for *of, at, _ in announced if of == [name, attempt] and at > kept]
                 demand(not lost, "attempt %d of %s ends at %d, and had announced %s", attempt, name, kept, lost)
 
     def deleted(self, keys):

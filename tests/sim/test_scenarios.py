@@ -408,7 +408,7 @@ def test_a_store_that_takes_no_writes_costs_no_checkpoint_that_was_made_with_no_
         job = start(world, 2, 100)
         world.faults.lose_every_controller(70)
         world.run(60)
-        newest = max(iteration for *_, iteration in world.judge.announcements())
+        newest = max(iteration for _, _, iteration, _ in world.judge.announcements())
         world.ground.blobs.capacity = 0
         world.faults.crash_task(next(task for task in world.tasks() if task.order.role == "coordinator"))
         world.run(200)
