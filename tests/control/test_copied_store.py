@@ -26,7 +26,7 @@ from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
 from tests.control.served import serving
-from tests.control.test_archive import archive, delete
+from tests.control.test_archive import archive, delete, resume
 from tests.control.world import World
 from tests.sim.tasks import MemoryBlobs
 from tests.store.test_images import library, noise, rank_of
@@ -216,3 +216,33 @@ async def test_a_job_starts_from_anothers_older_checkpoint_only_if_the_newest_ca
     with pytest.raises(ConflictError, match="may still be on its way") if is_copied else nullcontext():
         origin, damage = await submission._copy_origin(call, asked, source, "new", "1")
         assert origin.iteration == 1 and "missing" in damage
+
+
+@pytest.mark.parametrize("then", ["it comes", "a takeover", "another resume", "it was no copy", "it stood still"])
+@pytest.mark.parametrize("late", ["elsewhere/1/5/n", "removed/1/5/n", "removed-contents/n.0"])
+def test_an_earlier_releases_job_waits_until_a_copy_has_brought_what_is_known_of_its_outside_files(world, late, then):
+    world.core.store_arrived(world.now - 1)
+    job = world.start()
+    world.until(lambda: world.status(job).saved)
+    world.coordinator(job).failed = "a bug"
+    world.until(lambda: world.status(job).state == "failed")
+    stopped = world.core.jobs[job]
+    stopped.record.outside_objects = 1  # as that release has counted the object that is late
+    stopped.record.stood_at = stopped.work.resume_point.key if then == "it stood still" else None
+    stopped.save()
+    archive(world, job)
+    if then != "it was no copy":
+        world.core.store_arrived(world.now)
+    world.run(1)
+    for _ in range(2):  # nobody knows yet that anything is missing
+        with world.restoring(job):
+            world.commands.resume(world.now, world.key(), job)
+    if then == "a takeover":
+        world.run(1)
+        world.take_over()
+        world.core.store_arrived(world.now)
+    if then not in ("it was no copy", "it stood still"):
+        world.run(100)
+        assert not world.tasks(job) and "files outside its directory" in world.status(job).reason
+        resume(world, job) if then == "another resume" else world.blobs.put(f"jobs/{job}/{late}", [b"it has come"])
+    world.until(lambda: world.status(job).state == "running", 100)

@@ -128,8 +128,9 @@ def obstacle(job: Job) -> str | None:
     if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
     if job.restarts.awaits_checkpoint:
+        lack = "it needs its notes of files outside its directory" if job.has_outside_objects else None
         return (
-            f"it waits for its checkpoint to be copied into the store: {record.last_failure}. "
+            f"it waits for its checkpoint to be copied into the store: {lack or record.last_failure}. "
             f"If that is lost, `ebbtide resume {job.id}` goes on without it"
         )
     if job.work.owes_search:
