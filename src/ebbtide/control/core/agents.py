@@ -100,8 +100,6 @@ class Agents:
         # If a keeper was dropped and wanted again between two reports, the second order lacked its credentials.
         if not self._kept.get(report.machine, set()).isdisjoint(before.keys() - report.keepers.keys()):
             self._outbox.resend_orders([report.machine])
-        if before.keys() - report.keepers.keys():  # orders that crossed this report lack the identity for a new keeper
-            self._outbox.resend_orders([report.machine])
         return [] if before == report.keepers else sorted({job for job, _ in before.items() ^ report.keepers.items()})
 
     def is_busy(self, machine: str) -> bool:
