@@ -5,6 +5,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec import structs
 
 from ebbtide import JobError
 from ebbtide.protocol import api
@@ -91,5 +92,6 @@ mmap.mmap(file.fileno(), 0)[:] = b"x" * (8 << 20)
 def test_a_full_disk_under_a_mapped_file_is_named(tmp_path):
     disk = SmallDisk(tmp_path / "disk", 2)
     (case := tmp_path / "case").mkdir()
+    spec = program_spec([sys.executable, "-c", STORES_INTO_A_MAP, str(disk.folder / "film")], 1)
     with pytest.raises(JobError, match="film is full"):
-        run(program_spec([sys.executable, "-c", STORES_INTO_A_MAP, str(disk.folder / "film")], 1), case)
+        run(structs.replace(spec, unsaved=[str(disk.folder)]), case)

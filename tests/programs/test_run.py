@@ -450,8 +450,8 @@ def test_a_name_that_the_job_has_removed_never_means_a_file_that_has_come_back(s
     subprocess.run(["sh", "-ec", make], cwd=case, check=True)  # as Ctrl-C would, before a `resume`
     go.touch()
     out, err = process.communicate(timeout=PATIENCE_S)
-    assert (out.split(), (case / "scratch").read_text()) == ([b"ready", b"new", b"case"], "new\n")
-    assert b"in vain" not in err
+    assert out.split() == [b"ready", b"new", b"case"] and b"in vain" not in err
+    assert (case / "scratch").read_text() == "old\nnew\n"  # no sync has made this file, so the job's line is added
 
 
 @pytest.mark.parametrize("line", ["({}; echo last) > out.log", "({}; echo last) | cat | sort > out.log"])
