@@ -50,3 +50,16 @@ def test_all_that_b21e84fa_stored_opens_and_its_jobs_go_on(wheel_of, tmp_path):
                 checks.assert_whole_answer(stored, client, name)
                 files = {path.name: path.read_text() for path in client.save_files(name, tmp_path / name)}
                 assert files == {f"page-{page}.txt": f"written in iteration {page}" for page in pages}
+
+
+def test_b21e84fa_refuses_a_cluster_that_this_release_has_started(wheel_of, tmp_path):
+    (tmp_path / "cluster.toml").write_text('directory = "cluster"\n')
+    with (install := Install(tmp_path / "install", wheel_of(CURRENT))).up(tmp_path):
+        pass
+    install.take(wheel_of(LAST_THAT_UNDID_OUTSIDE_FILES))
+    try:
+        with pytest.raises(AssertionError, match=r"cannot read \S+deployment.json"):
+            install.ebbtide("up", "cluster.toml", cwd=tmp_path)
+    finally:
+        install.take(wheel_of(CURRENT))
+        install.ebbtide("down", "-C", "cluster", cwd=tmp_path)

@@ -45,6 +45,6 @@ def test_a_cloud_that_was_started_before_an_upgrade_can_start_agents(kind):
 
 def test_a_release_that_would_pass_over_todays_fields_refuses_the_records(monkeypatch):
     data = records.encode(records.ClockRecord())
-    monkeypatch.setattr(records, "FORMAT", 3)  # as in 0.5.0 and ed243df4
-    with pytest.raises(ValueError, match="reads formats 1 to 3"):
+    monkeypatch.setattr(records, "FORMAT", 4)  # as in b21e84fa
+    with pytest.raises(ValueError, match="reads formats 1 to 4"):
         records.decode(records.CLOCK, data, records.ClockRecord)

@@ -35,7 +35,7 @@ class Deployment(Struct, frozen=True):
     name: str  # tags its machines in the cloud, and its processes
     config: ClusterConfig
     ports: list[int]  # the cloud's, then each controller's API and link
-    format: Literal[1, 2] = 2
+    format: Literal[1, 2, 3] = 3
 
     @property
     def directory(self) -> Path:

@@ -16,7 +16,7 @@ from ebbtide.store.records import RecordsSpec
 
 _OLD_DEFAULTS = {"retain_s": 7 * 86400.0, "max_ended_jobs": 10_000}
 
-FORMAT: Final = 4
+FORMAT: Final = 5
 
 
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
@@ -105,7 +105,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     kernels: dict[str, str] | None = None  # variables that force numerical kernels on every machine
     store_members: dict[str, str] = {}  # the address of each one's launcher, which `records` has the certificate for
     has_reaper: bool = False
-    format: Literal[1, 2, 3, 4] = FORMAT  # from 3 on, an SQLite store gets its first database when the cluster is made
+    format: Literal[1, 2, 3, 4, 5] = FORMAT  # from 3 on, an SQLite store gets its first database with the cluster
 
     @property
     def whole_isolation(self) -> Isolation:
@@ -119,7 +119,7 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 class StoredSettings(Settings, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Settings as read from a file. One that names no format is of format 1."""
 
-    format: Literal[1, 2, 3, 4] = 1
+    format: Literal[1, 2, 3, 4, 5] = 1
 
     def __post_init__(self) -> None:
         if self.format == 1:

@@ -7,7 +7,8 @@ a job can restore it on any number of workers.
 Format 2 added the second copies, the `spares` in the chain of indexes, parts of arrays, and values stored in chunks.
 Format 3 added each block's variables, which are stored beside its state; a block without saved variables keeps those
 that it was constructed with. Format 4 added the job's files, and the second copy or parity of the states. Format 5
-added ranks' images and trees. A checkpoint of an older format reads as one that lacks these additions.
+added ranks' images and trees. Format 6 added edits and the marks of shipped files to the trees, and lists no files
+outside them. A checkpoint of an older format reads as one that lacks these additions.
 """
 
 from typing import Literal
@@ -20,7 +21,7 @@ from ebbtide.store.chunks import Span, with_parity
 from ebbtide.store.legacy.files import Version
 from ebbtide.store.trees import SavedTree, streams_of_trees
 
-FORMAT = 5
+FORMAT = 6
 FIRST_WITH_IMAGES = 5
 _ENTRY_BYTES = 64  # about what an extent adds to the two compressed copies of a manifest
 Kind = Literal["state", "variables", "image", "constant", "output", "printed", "position", "result"]
