@@ -271,12 +271,8 @@ def check(
         import_folders=built.import_folders,
         directory=built.project.names,
     )
-    with (
-        tempfile.TemporaryDirectory(prefix="ebbtide-check-", dir=visible_temporary()) as scratch,
-        tempfile.TemporaryFile() as archive,
-    ):
-        shipping.write(chosen, archive)
-        shipping.unpack(archive, shipped := Path(scratch, "shipped"))
+    with tempfile.TemporaryDirectory(prefix="ebbtide-check-", dir=visible_temporary()) as scratch:
+        shipping.copy_to(chosen, shipped := Path(scratch, "shipped"))
         inputs = [_outside_the_project(one, Path(scratch, f"input-{at}")) for at, one in enumerate(built.inputs)]
         watch = Watch([str(built.project.file.parent), os.getcwd()], inputs)
         runs = Runs(options.added_to(spec), watch, shipped, options, progress or (lambda done: None))

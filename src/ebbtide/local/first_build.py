@@ -91,25 +91,19 @@ def _build(scratch: Path, chosen: Plan, order: Order) -> Outcome:
     """Large files are often inputs or old results. So at first they are placeholders, at which the tracer stops."""
     mode, too_large = this_host().mode, _over_the_limit(chosen)
     if mode is Mode.UNTRACED:
-        _unpack(_without(chosen, too_large), scratch / "bundle")
+        shipping.copy_to(_without(chosen, too_large), scratch / "bundle")
         copy_for_untraced(scratch / "bundle", scratch / "tree")
         return build_in(scratch / "tree", mode, order)
     large = {path for path in chosen.files if size_of(path) > LARGE_BYTES}
     for left_out in [large | too_large, too_large] if large - too_large else [too_large]:
         remove_tree(scratch / "attempt")
-        _unpack(_without(chosen, left_out), scratch / "attempt/tree" / MIRRORED_AT)
+        shipping.copy_to(_without(chosen, left_out), scratch / "attempt/tree" / MIRRORED_AT)
         try:
             return build_in(scratch / "attempt/tree", mode, order)
         except JobError as error:
             if not any(f"needs {path}," in str(error) for path in left_out):
                 raise
     raise too_much(chosen.home, chosen.unasked)
-
-
-def _unpack(chosen: Plan, folder: Path) -> None:
-    with tempfile.TemporaryFile() as bundle:
-        shipping.write(chosen, bundle)
-        shipping.unpack(bundle, folder)
 
 
 def _over_the_limit(chosen: Plan) -> set[Path]:
