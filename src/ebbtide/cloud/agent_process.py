@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import IO
 
 import msgspec
+import psutil
 
 from ebbtide.base import linux
 from ebbtide.base.folders import remove_tree
@@ -128,7 +129,7 @@ class AgentProcess:
         on_change()
         while True:
             await asyncio.sleep(FROZEN_POLL_S)
-            frozen = _is_stopped(str(agent), agent) and await asyncio.to_thread(_all_stopped, agent)
+            frozen = _is_stopped(agent) and await asyncio.to_thread(_all_stopped, agent)
             if frozen != self.frozen:
                 self.frozen = frozen
                 on_change()
@@ -145,23 +146,23 @@ class AgentProcess:
                 os.killpg(group, number)
 
 
-def _groups(session: int) -> Iterator[int]:
-    groups = set()
-    for pid in map(int, filter(str.isdecimal, os.listdir("/proc"))):
+def _members(session: int) -> Iterator[tuple[int, int]]:
+    """The id and the group of each process of the session."""
+    for pid in psutil.pids():
         with contextlib.suppress(ProcessLookupError):
             if os.getsid(pid) == session:
-                groups.add(os.getpgid(pid))
-    yield from groups
+                yield pid, os.getpgid(pid)
 
 
-def _is_stopped(pid: str, session: int) -> bool:
-    """False only for a process of this session that is able to run."""
-    try:
-        state, _, _, its_session, *_ = linux.status_fields(int(pid))
-    except (OSError, ValueError):  # it has ended
-        return True
-    return state in (b"T", b"Z") or int(its_session) != session
+def _groups(session: int) -> Iterator[int]:
+    yield from {group for _, group in _members(session)}
+
+
+def _is_stopped(pid: int) -> bool:
+    with contextlib.suppress(psutil.Error):  # it has ended
+        return psutil.Process(pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+    return True
 
 
 def _all_stopped(session: int) -> bool:
-    return all(_is_stopped(pid, session) for pid in os.listdir("/proc") if pid.isdecimal())
+    return all(_is_stopped(pid) for pid, _ in _members(session))

@@ -8,6 +8,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
 from msgspec import Struct
 
 from ebbtide.base import linux
@@ -83,14 +84,10 @@ def identify(pid: int, *, zombies: bool = False) -> Process | None:
 
 def marked(deployment: str) -> list[Process]:
     """Every process on this host that descends from a service of the deployment, orphans included."""
-    mark = f"{MARK_VARIABLE}={deployment}".encode()
     found = []
-    for entry in os.scandir("/proc"):
-        if not entry.name.isdigit() or int(entry.name) == os.getpid():
-            continue
-        with contextlib.suppress(OSError):  # it has ended meanwhile, or is another user's
-            process = identify(int(entry.name))
-            if process and mark in Path(entry.path, "environ").read_bytes().split(b"\0"):
+    for pid in sorted(set(psutil.pids()) - {os.getpid()}):
+        with contextlib.suppress(OSError, psutil.Error):  # it has ended meanwhile, or is another user's
+            if (process := identify(pid)) and psutil.Process(pid).environ().get(MARK_VARIABLE) == deployment:
                 found.append(process)
     return found
 
@@ -99,6 +96,6 @@ def await_supervisors(deployment: str) -> None:
     """Call it before killing what is left, since only a task's supervisor finds a daemon that has lost the mark."""
     deadline = time.monotonic() + SUPERVISORS_S
     for process in marked(deployment):
-        with contextlib.suppress(OSError):  # it has ended meanwhile
-            if Path(f"/proc/{process.pid}/comm").read_bytes().rstrip() == supervisor.NAME.encode():
+        with contextlib.suppress(OSError, psutil.Error):  # it has ended meanwhile
+            if psutil.Process(process.pid).name() == supervisor.NAME:
                 process.wait(deadline - time.monotonic())
