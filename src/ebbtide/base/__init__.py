@@ -9,6 +9,9 @@ service, work         how a service starts and ends; long computations that yiel
 tomlfile, userfiles   reading a user's settings, and replacing a user's file safely
 unsaved, continuing   paths that a job may change with no rollback; the command that continues a stopped job
 isolation, beneath    the rules for jobs that are not an operator's; opening a job's paths without following its links
+other_writers         keeps a replaced file from losing what another program writes to it meanwhile
+folders, closed_files removing and reading what a job has closed; `cleaners` notices that scratch files were taken
+cluster_files         the names in a cluster's directory; `task_folders` has those of machines and tasks
 trouble               a cause with a kind, on which decisions rest
 text, old_names       pieces of messages; module names of earlier releases
 older_ranks           what a rank that holds an earlier release's code cannot use of this one

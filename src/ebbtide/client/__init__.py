@@ -1,8 +1,15 @@
 """The Python client of a cluster.
 
-`calls.Client` has a method for each route of the API, and `transport` finds the leading controller. A submission is
-built in `submission` and `upload`. A job's saved data is read by `data`, `saved` and `objects`, and written to the
-user's disk by `files` and `sync`.
+calls                   `Client`, which has a method for each route of the API; `errors` has what it raises
+access, transport       find the cluster's credentials, and its leading controller
+submission, upload      build a job and send it; `program` does so for an MPI program, and `arrays` for many jobs
+binaries, own_launchers what can be told of a program before it runs; `python_program` and `variables` tell more
+own_output              finds the files that take the command's output, which are not shipped
+edits                   makes the edit that `ebbtide put` sends
+logs, splicer           read a job's saved and unsaved output as one
+data, saved, objects    read a job's saved data; `selections` picks its iterations
+files                   saves a value as a NumPy or HDF5 file
+sync/                   brings a job's files to the user's folder; `state` is where its notes are kept
 """
 
 from typing import TYPE_CHECKING

@@ -4,6 +4,7 @@ config                 the cluster file
 deployment, layout     the directory that is made from that file
 other_users            whether erasing that directory would take another cluster's data
 services, processes    running one service from its folder
+ports, errors          choosing the services' ports; `ClusterError`
 units                  systemd units
 handle                 finding the services and their client
 cluster, shutdown      starting and stopping them all

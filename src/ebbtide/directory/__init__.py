@@ -19,6 +19,7 @@ kept checkpoint.
     older_jobs.py      stops a job that relies on what an earlier release did for its files
     shared_folder.py   the cluster's shared file system
     room.py            notices a full disk
+    errors.py          the ways in which keeping the files can fail
     caches.py          keeps libraries' caches out of the directory
 
 `snapshot/fence.py` keeps ranks from changing anything else. See journal/a-job-changes-only-what-it-owns.md.

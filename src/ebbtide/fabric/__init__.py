@@ -16,6 +16,7 @@ each rank is saved between placement n and a later one, the images form a consis
 | `events.py` | What a rank tells its worker. |
 | `placement.py` | Where the ranks are, and a machine's shared segment. |
 | `formats.py` | The bytes of the segment and of the control messages. |
+| `waiting_threads.py` | Whether another thread of a waiting rank could still end its wait. |
 | `pmi.py` | The answers to MPI's questions at start-up. |
 | `environment.py` | The variables that put an MPI on the library. |
 | `library.py` | Finding and building the library. |

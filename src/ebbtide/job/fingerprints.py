@@ -30,7 +30,7 @@ _CLASS_CACHES = ("__slotnames__", "_abc_impl", "__annotations__")
 
 
 def is_own(module: object) -> bool:
-    """Whether this is one of the user's modules. A notebook's `__main__` is, though it has no file."""
+    """Whether this is one of the user's modules. `__main__` is, even if it has no file."""
     attributes = getattr(module, "__dict__", {})  # an ordinary look-up would make a lazy module load
     file = attributes.get("__file__")
     if isinstance(file, str) and file != "<stdin>":

@@ -7,6 +7,7 @@ ports.py         its descriptors to the worker: streams.py has the standard thre
 placements.py    the listeners and the segment through which ranks reach each other
 hold.py          drains and captures the ranks, and copies them for a checkpoint
 moving.py        sends ranks to other workers, and restores them
-metering.py      measures their time, memory and progress
+installs.py      the installed Python that a saved rank still needs
+metering.py      measures their time, memory and progress; own_time.py finds the time that their library cannot see
 cores/           shares the machine's cores among workers; time_slices.py shares a worker's among its ranks
 """

@@ -9,6 +9,9 @@ collectives     `allreduce`, `gather`, `Split` and the other collective calls
 wire            carries the messages of those calls; `trees` gives the paths of a collective's
 native          the C that frames those messages, and makes the commonest calls
 hook            the running hook's unfinished requests and its timings
+mpi_lifetime    starts and ends MPI; `open_files` flushes the files that a job holds open
+intentions      tells the tracer which of Python's lookups are an import's
+first_build     the rank in which a job is built once at submission
 huge_heap       gives a large heap huge pages
 inputs          reads an `ebbtide.Input` through the worker
 adopting        begins from a saved state; `variables` names what else the saved block had changed

@@ -7,6 +7,7 @@ Start with the docstring of `coordinator`, which defines the terms and follows a
     main.py, context.py               how a task starts, and what the agent tells it
     actions.py, shell.py              what the state machines ask for, and the part that both shells share
     mesh.py, store_io.py              links to the other tasks, and background calls to the checkpoint store
+    store_calls.py                    tells the agent and the coordinator how those calls fare
     store_settings.py                 follows a change of the store's settings, such as a new key
     stored_inputs.py, transcript.py   the job's uploaded inputs, and what its ranks have printed
 """

@@ -8,6 +8,9 @@ connections   the links to agents and coordinators; `early_links` are those that
 background    calls to the cloud and the checkpoint store
 services      warns of a failing store or store member; `scrubber` mends the data of jobs that do not run
 upload_sizes  measures the open uploads, without holding up a request
+stopped_jobs  stores a stopped job's records beside its data; `long_logs` does so for a log that the records cannot hold
+job_directories  makes the cluster's shared folder, and removes the directories of jobs that no longer run
+gate, tokens  check each caller's rights
 slicing       shares the event loop between long work and urgent work
 http, routes  the HTTP API; `call` is one request, and `health` and `metrics` are served by standbys too
 """

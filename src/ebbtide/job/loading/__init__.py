@@ -2,6 +2,8 @@
 
 whole_folder    chooses the files that go with a job
 ignoring        decides which names stay behind
+placeholders    lists what stands in for the names that are ignored
+own_folders     checks the further folders that `--own` names
 project         finds a Python job's folders
 held_files      keeps one version of the files for all the jobs of an array
 shipping        packs the files into a zip, and unpacks them

@@ -7,6 +7,7 @@
     recovery     lost tasks, broken attempts and rollbacks
     stops        suspending, cancelling and resuming, and the limits on time and cost
     steering     pins, new limits and sharing
+    edits        the files that `ebbtide put` sends, and the boundary at which the job took them
 
 All of a job's state is in the `Job` and its parts, so that `Job.transaction` can undo an event that raises.
 """
