@@ -10,7 +10,7 @@ from ebbtide.client.saved import SavedData
 from ebbtide.store.legacy.files import StoredFiles
 from tests.job.test_shipping import write
 
-SCRIPT = "echo job > state; rm mesh; echo done > log; rm -rf out; mkdir out; echo 1 > out/step1; echo 2 > ../above"
+SCRIPT = "echo job > state; rm mesh; echo done >> log; rm -rf out; mkdir out; echo 1 > out/step1; echo 2 > ../above"
 
 
 @pytest.fixture(scope="module")
