@@ -18,6 +18,8 @@ Lines so come job by job, and not in the order of time, which `mpiexec` does not
 A shared tree's journal has one empty record for each appended file and interval, because any worker may store the checkpoint. The sync notes how much it has added, with a
 checksum, before and after it writes. So a repeated fetch adds nothing, and a killed sync is finished by the next.
 
-**Cost.** A clash fetches the job's whole file once more. The notes of a job that has appended now stay for their 90 days. If they are lost, and others have added to the file
-since, a later fetch into the job's own folder adds its lines again. With no notes from `run`, as after
-`submit`, a file here that is a start of the job's is taken for its earlier copy, and is replaced and kept as before. A job still does not see what another appends while both run.
+**A wrong guess.** At first a sync with no notes judged by contents and times whether the file here was the job's own earlier copy. That lost one of two equal lines, and would have
+left stale lines after a rollback. So lines are now added only where the job's `run` has left its notes, which tell of every copy that a sync has made. After `submit`, or with another home,
+the job's version takes the name and the other is kept, as before.
+
+**Cost.** A clash fetches the job's whole file once more. The notes of a job that has appended stay for their 90 days. A job still does not see what another appends while both run.

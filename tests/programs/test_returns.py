@@ -62,8 +62,7 @@ def test_a_fetch_changes_nothing_behind_a_link_to_a_folder(client, ended, tmp_pa
 def test_what_may_differ_from_a_run_in_place_is_named(client, ended):
     job, case = ended
     (case / "log").write_text("done\n")
-    assert client.sync(job, case).remarks == ["log has grown here too, so the job's part is added to its end"]
-    assert (case / "log").read_text() == "done\ndone\n"
+    assert client.sync(job, case).remarks == ["log has changed here too, to the same as the job's version"]
     case.rename(case.with_name("renamed"))
     with pytest.raises(ClientError, match="has been moved or removed"):
         client.sync(job, case)

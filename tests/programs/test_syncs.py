@@ -101,10 +101,3 @@ def test_a_file_whose_owner_a_new_one_cannot_get_is_written_in_place(case, monke
     rig.save(), rig.sync()
     assert [(case / name).read_text() for name in ("mesh", ".ebbtide-kept/j/mesh")] == ["refined", "mine"]
     assert (case / "mesh").stat().st_ino == inode
-
-
-def test_a_file_that_both_sides_have_rewritten_alike_is_named(case):
-    write((rig := Rig(case)).copy, {"mesh": "refined"}), write(case, {"mesh": "refined"})
-    os.utime(case / "mesh", (0, 0))
-    rig.save()
-    assert rig.sync("stop").remarks == ["mesh has changed here too, to the same as the job's version"]
