@@ -24,6 +24,7 @@ contents, so a repeat is recognised even after the key has been forgotten. The n
 **The tree says which edits it has,** in links under `put/`. The first plan was a count in the manifest. But that must then be carried through
 fast copies, rescues, successions and `--from`, and can disagree with the files. A note in the tree is saved, moved and rolled back by the
 journal with the files that it describes. An attempt sends every edit that is due, and each tree skips those that it has.
+The note also holds the edit's iteration. At first it did not, and a job that saved with no controller and then lost its coordinator reported the save's iteration: 11, for an edit that it had taken at 4.
 
 **Edits come before the capture,** between `Still` and `AllStill`. Putting them after a save's capture looked simpler. But a capture may be refused, and
 then the edit would slip. And giving edits a boundary to themselves would delay a suspension by a whole step. Now any hold takes the edits that are due.

@@ -48,9 +48,10 @@ class Job:
         self.here = Path(self.directory.add_rank(0).cwd)
 
     def put(self, files):
-        name = self.edits[len(self.edits) + 1] = f"edit-{len(self.edits) + 1}"
+        number = len(self.edits) + 1
+        name, _ = self.edits[number] = f"edit-{number}", 4 * number
         store_edit(self.blobs, "j", name, [EditedFile(one, text.encode(), mode=0o750) for one, text in files.items()])
-        return self.directory.take_edits(self.edits)
+        return self.directory.take_edits(self.edits)[0]
 
 
 def test_a_rollback_undoes_only_the_edits_after_its_boundary_and_takes_those_again(job):
@@ -62,7 +63,9 @@ def test_a_rollback_undoes_only_the_edits_after_its_boundary_and_takes_those_aga
     assert not any(entry.path.startswith(b"put") for entry in tree.results(job.store.chunks))
     job.begin(2, trees)
     assert (job.here / "deck").read_text() == "second" and (job.here / "new/deep/file").stat().st_mode == 0o100750
-    assert job.directory.take_edits(job.edits) == [2] and (job.here / "deck").read_text() == "third"
+    later = {number: (name, 8) for number, (name, _) in job.edits.items()}
+    assert job.directory.take_edits(later) == ([2], {1: 4})
+    assert (job.here / "deck").read_text() == "third"
 
 
 def test_each_version_is_later_than_the_last_by_more_than_a_solver_overlooks(job):
@@ -98,7 +101,7 @@ def test_an_edit_survives_the_loss_of_any_one_object_and_is_named_if_more_are_lo
     job.put({"deck": "second"})
     job.blobs.delete(["jobs/j/edits/edit-1", "jobs/j/edited/edit-1.0"])
     job.begin(2)
-    assert job.directory.take_edits(job.edits) == [1] and (job.here / "deck").read_text() == "second"
+    assert job.directory.take_edits(job.edits) == ([1], {}) and (job.here / "deck").read_text() == "second"
     job.blobs.delete(job.blobs.keys("jobs/j/edited/"))
     job.begin(3)
     with pytest.raises(BadEdit, match="cannot take edit 1"):

@@ -1,5 +1,7 @@
 """At which boundary a job takes the files of `ebbtide put`, and takes them again."""
 
+from copy import copy
+
 import pytest
 
 from ebbtide.launcher import interface as ranks
@@ -56,7 +58,7 @@ def test_edits_that_came_before_the_start_are_taken_before_the_ranks_start(kind)
     stage = six_ranks(kind)
     stage.put()
     stage.begin_term(3)
-    starts = stage.before(ranks.Start, lambda _: None, lambda _, order: order.edits == {1: "edit-0"})
+    starts = stage.before(ranks.Start, lambda _: None, lambda _, order: order.edits == {1: ("edit-0", peer.SETUP)})
     assert take(stage, term=2).iteration == peer.SETUP and starts
 
 
@@ -105,6 +107,18 @@ def test_an_edit_that_a_checkpoint_holds_is_not_taken_again(kind):
     stage.begin_term(2)
     stage.run_to(stage.saved.iteration + 3)
     assert stage.edits[0].taken == taken and steps_of(stage, 1) == steps
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_checkpoint_tells_the_boundary_of_an_edit_whose_report_was_lost(kind):
+    stage = six_ranks(kind, iterations=400)
+    stage.run_to(2)
+    stage.put()
+    waiting, taken = copy(stage.edits), take(stage)
+    assert stage.run(until=lambda: stage.saved) and stage.saved.iteration > taken.iteration
+    stage.edits = waiting
+    stage.begin_term(2)
+    assert take(stage, term=2).iteration == taken.iteration
 
 
 @pytest.mark.parametrize("kind", KINDS)

@@ -16,6 +16,8 @@ from ebbtide.store.blobs import Blobs
 from ebbtide.store.chunks import Span, put_chunked
 from ebbtide.store.redundancy import read_document, write_document
 
+DueEdits = dict[int, tuple[str, int]]  # by each edit's number: its name, and the iteration before which it is taken
+
 
 class EditedFile(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """One file of an edit. A request gives either `data` or `stored`, and the store has only `stored`."""

@@ -2,7 +2,7 @@
 
 Edits are taken in order, while no rank runs: before the attempt's first round, or in a hold once every rank is frozen.
 The ranks go on only when every member has answered. An attempt begins by sending all the edits that are due, since a
-tree itself knows which it has.
+tree itself knows which it has, and since when: a save may outlive the coordinator that was to report that.
 
 A Python job's iterations are the same in every attempt, so it takes an edit again at the recorded boundary. A program's
 rounds are not, so it takes all edits before its ranks run again.
@@ -11,6 +11,7 @@ rounds are not, so it takes all edits before its ranks run again.
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Directive, Edit, Taken
 from ebbtide.runtime.actions import CoordinatorAction, Note, Send
+from ebbtide.store.edits import DueEdits
 
 
 class Edits:
@@ -34,18 +35,18 @@ class Edits:
         known = {number: edit.taken for number, edit in enumerate(directive.edits, 1)} if self.unrecorded else {}
         self.unrecorded = {number: taken for number, taken in self.unrecorded.items() if known.get(number) != taken}
 
-    def due(self, iteration: int) -> dict[int, str]:
-        """The name of each edit to take at the boundary before `iteration`, by its number."""
+    def due(self, iteration: int) -> DueEdits:
+        """The edits to take at the boundary before `iteration`."""
         due = {}
         for number, edit in enumerate(self._recorded[self.sent :], self.sent + 1):
             if edit.taken and edit.taken.is_dropped:
                 continue
             if not self._is_program and iteration < (edit.taken.iteration if edit.taken else edit.not_before):
                 break
-            due[number] = edit.name
+            due[number] = edit.name, iteration
         return due
 
-    def begin(self, iteration: int, members: list[int]) -> dict[int, str]:
+    def begin(self, iteration: int, members: list[int]) -> DueEdits:
         """Returns the edits that are due. The caller sends them to the members."""
         if due := self.due(iteration):
             self.sent, self._iteration, self._unanswered = max(due), iteration, set(members)
@@ -65,4 +66,5 @@ class Edits:
         self._unanswered.remove(task)
         self._news.update(answer.new)
         if not self._unanswered:
-            self.unrecorded = self.unrecorded | dict.fromkeys(self._news, Taken(self._attempt, self._iteration))
+            since = {number: answer.earlier.get(number, self._iteration) for number in self._news}
+            self.unrecorded = self.unrecorded | {number: Taken(self._attempt, at) for number, at in since.items()}
