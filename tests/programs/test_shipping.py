@@ -76,6 +76,21 @@ def test_ignored_files_and_secrets_stay_behind(case):
     assert [Withheld.parse(os.readlink(copy / name)).why for name in ("old/a.h5", "b.log")] == ["ignored"] * 2
 
 
+@pytest.mark.parametrize("cache", [".pytest_cache", ".mypy_cache", ".ruff_cache", ".hypothesis"])
+def test_a_tools_cache_stays_behind_unless_it_is_named(case, cache):
+    """Editors and test runners write there at any moment. Cargo tags the folder of its programs as a cache too."""
+    before, tag = names(case), "Signature: 8a477f597d28d172789f06886806bc55"
+    write(case, {f"{cache}/CACHEDIR.TAG": tag, f"{cache}/v/ids": "", "target/CACHEDIR.TAG": tag, "target/app": ""})
+    assert names(shipped(case)) == before | {"target", "target/CACHEDIR.TAG", "target/app"}
+    assert case / cache / "v/ids" in whole_folder.plan_folder(case, [cache]).files
+
+
+def test_a_job_that_a_test_defines_ships_nothing_that_is_written_while_tests_run(pytestconfig):
+    top = pytestconfig.rootpath.resolve()
+    tops = {path.relative_to(top).parts[0] for path in whole_folder.plan_folder(top).files if path != top}
+    assert tops == {"benchmarks", "tests", "workloads"}
+
+
 def test_drawn_ignore_files_keep_what_git_keeps(case):
     files = ["a.in", "b1.log", "#c", "d e"]
     write(case, {f"{folder}{name}": "" for folder in ("", "data/", "data/old/", "old/data/") for name in files})
