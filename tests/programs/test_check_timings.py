@@ -7,6 +7,7 @@ import pytest
 
 from ebbtide.job.spec import Program
 from ebbtide.local import check
+from ebbtide.local.file_options import FileOptions
 
 
 @pytest.mark.parametrize(
@@ -21,11 +22,11 @@ from ebbtide.local import check
     ],
 )
 def test_a_time_that_happens_to_agree_is_left_out_and_an_answer_is_not(monkeypatch, runs, is_ok):
-    def facts(_):
+    def facts(*_):
         lines = (runs.pop(0) if runs[1:] else runs[0]).split("|")
         return {f"line {number}": line for number, line in enumerate(lines)} | {"the exit status": "0"}
 
     acts = SimpleNamespace(error=None, moves=1, checkpoints=1, rollbacks=1, refusals=[])
     monkeypatch.setattr(check, "run_locally", lambda *_: nullcontext(SimpleNamespace(summary=acts)))
     monkeypatch.setattr(check, "_facts", facts)
-    assert check._compare_runs(Program(["solver"]), "", 2, {}, print).ok == is_ok
+    assert check._compare_runs(Program(["solver"]), "", 2, {}, print, 1, FileOptions()).ok == is_ok
