@@ -55,6 +55,14 @@ def folders(tmp_path):
     return tmp_path / "case", tmp_path / "orders"
 
 
+@pytest.fixture
+def interruptible():
+    """A suite in the background ignores SIGINT, and so would the commands that it starts."""
+    inherited = signal.signal(signal.SIGINT, signal.default_int_handler)
+    yield
+    signal.signal(signal.SIGINT, inherited)
+
+
 def make_unsavable(client, job, orders):
     """Returns the saved iteration."""
     eventually(lambda: any(one.id == job and one.saved for one in client.jobs()), PATIENCE_S)
@@ -63,7 +71,7 @@ def make_unsavable(client, job, orders):
     return client.job(job).saved
 
 
-def test_an_interrupted_run_ends_with_the_files_and_output_of_its_last_moment(cluster, folders):
+def test_an_interrupted_run_ends_with_the_files_and_output_of_its_last_moment(cluster, folders, interruptible):
     (case, orders), variables = folders, os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory)}
     words = [BIN / "ebbtide", "run", "-n", "2", "--name", "solver", "--", sys.executable, "-c", PROGRAM, orders]
     streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
