@@ -10,14 +10,17 @@ import struct
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
 import msgspec
 import pytest
 
 from ebbtide.base.service import ServiceError
+from ebbtide.cloud.agent_process import Site
 from ebbtide.cloud.provider import CloudError, NoCapacityError, ThrottledError
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import SimulatedProvider
+from ebbtide.cloud.simulated.machine import SimulatedMachine
 from ebbtide.cloud.simulated.runner import divide_cpus
 from ebbtide.cloud.simulated.settings import HostSettings, Settings, host_token
 from ebbtide.cloud.spec import SimulatedSpec
@@ -160,6 +163,17 @@ async def test_own_cores_caps_the_machines_and_confines_each_to_its_cpus(bench):
     await cloud.terminate(ids[:1])
     (successor,) = await bench.boot("u", 5)
     assert os.sched_getaffinity(bench.agent(successor)) == masks[0]
+
+
+@pytest.mark.parametrize(("dedicated", "firsts"), [(False, {4, 5, 6}), (True, {4})])
+async def test_machines_of_different_clouds_on_one_host_do_not_all_begin_at_the_same_cpu(bench, dedicated, firsts):
+    boot = SimpleNamespace(id="m", slots=1, bootstrap=bench.bootstrap, launched_at=0.0)
+    with contextlib.closing(Site(bench.folder / "site")) as site:
+        given = [
+            SimulatedMachine(boot, site, "127.0.0.1", None, [4, 5, 6], dedicated)._settings.cpus for _ in range(99)
+        ]
+    assert {cpus[0] for cpus in given} == firsts
+    assert all(sorted(cpus) == [4, 5, 6] for cpus in given)
 
 
 async def test_a_machine_boots_enlists_and_goes_with_its_disk(bench):

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import random
 import signal
 from pathlib import Path
 
@@ -11,6 +12,12 @@ from ebbtide.cloud.agent_process import AgentProcess, Site
 from ebbtide.cloud.simulated import cable, slowdown
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.protocol.agent_settings import Settings as AgentSettings
+
+
+def _rotated(cpus: list[int]) -> list[int]:
+    """An agent pins its workers to the first of its CPUs. Other clusters on this host must not all pick the same."""
+    first = random.randrange(len(cpus))
+    return cpus[first:] + cpus[:first]
 
 
 class SimulatedMachine(AgentProcess):
@@ -25,7 +32,7 @@ class SimulatedMachine(AgentProcess):
             slots=boot.slots,
             directory=site.disk_of(boot.id),
             bootstrap=boot.bootstrap,
-            cpus=cpus,
+            cpus=cpus if dedicated or not cpus else _rotated(cpus),
             dedicated=dedicated,
             launched_at=boot.launched_at,
             network=f"{cable.__name__}:{cable.Cable.__name__}",
