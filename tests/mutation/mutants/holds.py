@@ -128,6 +128,7 @@ MUTANTS = [
         "A shutdown does not stop a job that cannot be saved",
         "tests/control/test_unsavable.py::test_a_shutdown_waits_for_it_until_told_not_to_save",
         ("control/core/stopping.py", "if progress.is_unsavable and record.stop_by is None and", "if False and"),
+        ("control/core/job_events/stops.py", "record.suspending_at = now  # its time", "pass  # its time"),
     ),
     mutant(
         "held-in-mid-step",
