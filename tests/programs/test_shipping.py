@@ -11,8 +11,10 @@ import pytest
 from ebbtide import JobError
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.submission import JobConfig, load_job_config, prepare
+from ebbtide.fabric import library
 from ebbtide.job.loading import shipping, whole_folder
 from ebbtide.snapshot.setup import Withheld
+from ebbtide.snapshot.stand_in import StandIn
 
 KEY = "-----BEGIN PRIVATE KEY-----\nnot a real one\n-----END PRIVATE KEY-----\n"
 SECRETS = {
@@ -89,6 +91,16 @@ def test_a_job_that_a_test_defines_ships_nothing_that_is_written_while_tests_run
     top = pytestconfig.rootpath.resolve()
     tops = {path.relative_to(top).parts[0] for path in whole_folder.plan_folder(top).files if path != top}
     assert tops == {"benchmarks", "tests", "workloads"}
+
+
+def test_a_job_finds_the_libraries_that_a_checkout_in_its_folder_builds_after_the_submission(case, monkeypatch):
+    write(case, {"fabric/library.py": ""})
+    monkeypatch.setattr(library, "IN_A_WHEEL", case / "fabric/built/wheel")
+    cwd = shipped(case)
+    write(case, {"fabric/built/12ab/libblock.so": "", "fabric/later": ""})
+    stand_in = StandIn([str(case)], str(cwd), str(case.parent / "copy"))
+    assert not stand_in.is_the_jobs(f"{case}/fabric/built/12ab/libblock.so")
+    assert stand_in.is_the_jobs(f"{case}/fabric/later")
 
 
 def test_drawn_ignore_files_keep_what_git_keeps(case):
