@@ -106,6 +106,28 @@ async def test_a_stored_copy_stands_in_for_a_program_that_the_host_lacks(states,
         assert await run.finish() == "right"
 
 
+@pytest.mark.parametrize("mode", TRACED)
+@pytest.mark.parametrize("upgrade", ["none", "replaced", "removed"])
+async def test_stored_code_that_is_also_open_is_read_on_from_its_copy(tmp_path, mode, upgrade):
+    """So is a library that the loader of a script's next command has just opened."""
+    shell = Path(shutil.copy("/bin/sh", tmp_path / "sh"))
+    os.utime(shell, (1, 1))
+    waiting = 'echo ready; until [ -e "$GATE" ]; do sleep 0.05; done'
+    script = f"exec 3< {shell}; head -c 100 <&3 > /dev/null; {waiting}; cmp -i 0:100 - /bin/sh <&3 && echo right"
+    async with Run(shell, "-c", script, mode=mode) as run:
+        await run.until_printed()
+        image, *rest = await run.checkpoint()
+        copies = {file.sha256: str(shutil.copy(file.path, tmp_path / file.sha256)) for file in image.files}
+        if upgrade != "none":
+            shell.unlink()
+        if upgrade == "replaced":
+            shutil.copy("/bin/true", shell)
+        for _ in range(2):
+            await run.restore(image, *rest, stored=lambda file: copies[file.sha256])
+            image, *rest = await run.checkpoint()
+        assert await run.finish() == "right"
+
+
 async def test_a_stored_copy_with_other_bytes_is_not_used(states, tmp_path):
     async with Run(program := shutil.copy(states, tmp_path / "states"), "threads") as run:
         await run.until_printed()
