@@ -23,9 +23,10 @@ OWN = "f'{block.index}.db'"
 
 
 def run(cluster, folder, path, step, events, saves=0):
-    (folder / "job.py").write_text(JOB.format(path=path, step=step))
+    (project := folder / "project").mkdir()  # a job would not see `until` appear in its own folder
+    (project / "job.py").write_text(JOB.format(path=path, step=step))
     with cluster.client() as client:
-        job = client.submit(f"{folder}/job.py:Job", {"until": f"{folder}/until"}, workers=2, policy="fixed").id
+        job = client.submit(f"{project}/job.py:Job", {"until": f"{folder}/until"}, workers=2, policy="fixed").id
         complete(client, job, folder / "until", [*events, *[lambda: save_again(client, job)] * saves])
 
 

@@ -22,6 +22,7 @@ class Job(ebbtide.Job):
 
 @pytest.mark.parametrize("mode", ["private"], indirect=True)
 def test_it_moves_even_with_a_factory(in_mode, tmp_path):
-    (tmp_path / "job.py").write_text(JOB)
-    job = in_mode.submit(f"{tmp_path}/job.py:Job", {"until": f"{tmp_path}/until"}, workers=2, policy="fixed").id
+    (project := tmp_path / "project").mkdir()
+    (project / "job.py").write_text(JOB)
+    job = in_mode.submit(f"{project}/job.py:Job", {"until": f"{tmp_path}/until"}, workers=2, policy="fixed").id
     complete(in_mode, job, tmp_path / "until", (3, 1, SUSPEND, 2))

@@ -172,14 +172,14 @@ def test_a_python_job_with_its_own_environment_is_saved_moved_and_resumed(connec
     (case / "writer.py").write_text(WRITER)
     (case / "shipped").touch()
     case.chmod(0o555)  # as a site's common copy of the code may be
-    erin, params = connect("erin"), {"table": str(site / "table"), "gate": str(gate := site / "common/python-gate")}
-    job = erin.submit(f"{case}/writer.py:Job", params, workers=2, policy="fixed", python=env, folders="one").id
-    disturb(erin, job)
+    ines, params = connect("ines"), {"table": str(site / "table"), "gate": str(gate := site / "common/python-gate")}
+    job = ines.submit(f"{case}/writer.py:Job", params, workers=2, policy="fixed", python=env, folders="one").id
+    disturb(ines, job)
     gate.touch()
-    ended = erin.wait(job, PATIENCE_S)
+    ended = ines.wait(job, PATIENCE_S)
     assert ended.state == "completed", ended.error
     steps = ended.iteration
-    assert list(erin.result(job)) == [28 * steps, steps, steps, "xy", os.geteuid() or 65534]
+    assert list(ines.result(job)) == [28 * steps, steps, steps, "xy", os.geteuid() or 65534]
 
 
 @pytest.mark.parametrize("compiler", [BIN / "mpicc", "mpicc.openmpi"], ids=["mpich", "open_mpi"])
