@@ -12,10 +12,10 @@ demo: .venv/installed
 test: .venv/installed-dev .tools/installed
 	$(PYTEST) -m quick
 
-test-slow: .venv/installed-dev .tools/installed
+test-slow: .venv/installed-dev .tools/installed .tools/fetched-mpi4py-tests
 	$(PYTEST) -m "not quick"
 
-test-all: .venv/installed-dev .tools/installed
+test-all: .venv/installed-dev .tools/installed .tools/fetched-mpi4py-tests
 	$(PYTEST)
 
 lint: .venv/installed-dev
@@ -40,4 +40,9 @@ $(BIN)/python:
 .tools/installed: scripts/install-servers | .venv/installed-dev
 	$(BIN)/python scripts/install-servers
 	mkdir -p .tools
+	touch $@
+
+# On a loaded host this download takes most of a minute, which is no part of the test that uses it.
+.tools/fetched-mpi4py-tests: .venv/installed-dev
+	PATH="$(CURDIR)/$(BIN):$$PATH" $(BIN)/python -c "from tests.programs.mpi4py_suite import suite_folder; suite_folder()"
 	touch $@
