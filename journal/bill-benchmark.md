@@ -28,13 +28,13 @@ There are three mixes: `solvers` (the fleet's solvers and LAMMPS), `clocked` and
 core, a tight job, and a job that arrives late. `held-out` has run only under `mpiexec`, where its floor was 0.65. Nothing may be tuned on it.
 
 The first drafts had floors of 0.71 and 0.74, where 0.65 to 0.70 was wanted. We gave a solver with a serial phase more workers, and lengthened the clocked serial phases.
-That was done once, before any policy had been changed.
+That was done once, before any policy had been changed, and gave 0.67 and 0.707.
 
 ## What it can and cannot tell
 
 [Today's runs](where-the-bill-goes.md) billed 1.054, 1.046 and 1.158. The third is a warning. Its jobs' stretches were 0.04 to 0.14 higher than in the others, their ranks used 0.06 more
 processor time, and Ebbtide's own estimates rose by as much. So the host probably slowed for just the middle four minutes, which two
-references cannot see. **A run of real solvers is good to about 0.01 when the host is steady, and the row of the ranks' extra time shows when it was not.** Tune on `clocked`.
+references cannot see. **A run of real solvers is good to about 0.01 when the host is steady, and the row of the ranks' extra time shows when it was not.** Tune on `clocked`, where two runs differed by 0.004.
 
 - The controller and the store share the machines' cores. They took 0.003 of the bill.
 - All machines share one memory system and a loopback network. Only separate machines can show what spreading a job costs.

@@ -62,3 +62,17 @@ To bill 0.80, idle time must fall from 0.24 to almost nothing if all else stays,
 | Workers | 0.035 | Not yet split. The faster clock lets saves take up to 10% of a core in place of 2%, so this may be less at real speed. |
 
 Ebbtide's estimate of the fixed-size time was 0.86 to 0.98 of the truth in the two steady runs, and lowest for the Python jobs. A policy that trusts it leaves up to 14% of slack unused.
+
+## With work by the clock
+
+`python -m benchmarks.bill clocked`, on such a VM, with the same policy and the new rules for files. The floor was 0.707, and every answer was right.
+
+| machines | bill | idle | workers | ranks beyond computing | jobs over 1.10 | handoffs |
+| --- | --- | --- | --- | --- | --- | --- |
+| Even | 1.146 | 0.270 | 0.062 | 0.033 | two: 1.11 and 1.12 | 41 |
+| Even, with other boot times | 1.150 | 0.279 | 0.056 | 0.031 | one: 1.11 | 45 |
+| `--slow 1.3 1.15 1 1.15` | 1.156 | 0.262 | 0.061 | 0.043 | four: 1.10 to 1.14 | 44 |
+
+Two runs agree to 0.004, which is one machine-minute, so this mix can tell a gain of 0.01. It also shows what the real solvers hid. There, three blocks a worker made Python jobs faster than their programs, probably through
+the caches or the evening out of costs. Here even programs that never moved took 1.05 times as long, and the workers' 0.06 would explain that. **So the runtime alone uses half of each job's allowance,** before any core is lent.
+The job with a hot spot was rebalanced 25 to 28 times, and stood still for 4 s.
