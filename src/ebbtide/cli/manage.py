@@ -187,7 +187,7 @@ def resume(client: Client, jobs: tuple[str, ...], all_stopped: bool, wait: bool,
             if found.state not in ("running", "completed"):
                 raise ClientError(f"{found.id} did not resume; it is {found.state}: {found.reason}")
         _print_state(found)
-        if found.spec.program and any(change.values()):  # it had stopped for that option, and so had its `run`
+        if any(change.values()) and found.spec.program:  # it had stopped for that option, and so had its `run`
             output.remark(f"`ebbtide attach {found.id}` takes up its output and files.")
 
 
