@@ -21,6 +21,8 @@ and the first case of each of 29 tests that are marked `story`. `make test-slow`
 | The 2,989 quick tests, two at once | 11.8 minutes | None failed for want of time. |
 | The stories, four at once | about 9 minutes | Three ran out of time, with no wrong answer. |
 
+On all 32 cores, beside two fault loads on five of them, `make test` took 95 s (aim: 5 minutes) and `make test-slow` 14.2 minutes. With its install and lint, `.ci/run` took 18.5 minutes (aim: 20), on a host that already had Debian's packages.
+
 **Wrong guess.** That tests of clusters mostly wait, so that two cores carry four. Since ranks became processes they mostly compute, and four at once were little faster than two.
 So the default is three tests for every four cores, from 2 to 24. Long tests start first, but the cases of one test stay in a row: four clusters of 120 workers would otherwise start at once.
 

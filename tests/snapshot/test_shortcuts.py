@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import sys
 from contextlib import closing
 
@@ -12,6 +13,7 @@ import pytest
 
 from ebbtide.snapshot import head, limits, pages, procfs, runs
 from ebbtide.snapshot.buffer import Buffer, Seed
+from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.image import PAGE_BYTES, Image
 from ebbtide.snapshot.rank import Rank, make_mould
@@ -282,6 +284,13 @@ async def moulded_moves_under_fire(states, rounds, seed=0):
 def test_a_kill_or_a_stop_of_a_rank_or_its_mould_at_any_moment_costs_at_most_a_rollback(host, states):
     outcomes = host.run(moulded_moves_under_fire, states, 50)
     assert outcomes["SIGKILL", "gone"] and outcomes.total() == 50
+
+
+def test_a_process_that_dies_just_before_it_is_sent_a_descriptor_is_gone_and_its_host_is_not_unfit():
+    ours, theirs = socket.socketpair()
+    theirs.close()  # as when the mould and its new child have both been killed
+    with ours, pytest.raises(ProcessLookupError):
+        Courier(ours).send(object(), 2, ours.fileno(), [])
 
 
 async def quick_verdicts(states, names):
