@@ -98,7 +98,11 @@ class Meter:
     def readings(self) -> dict[int, Reading]:
         self.cpu_s()
         return {
-            rank: Reading(self._accounts[rank].cpu_s, sum(map(linux.queued_s, resident.pids())))
+            rank: Reading(
+                self._accounts[rank].cpu_s,
+                sum(map(linux.queued_s, resident.pids())),
+                resident.ports.fabric.counters().wait_cpu_s,
+            )
             for rank, resident in self._residents.items()
         }
 

@@ -5,5 +5,6 @@ turns.py                   one worker's turns on those cores, for whole cores an
 floating.py                weights and pauses for ranks that really compute on shared cores
 worker_core.py             decides which of those applies to a worker's ranks
 sleeps.py                  the sleeps of a replayed job, which stand for computing
+idle.py                    measures the time that sharing jobs could have had, and did not take
 probe.py                   measures how fast a core runs
 """

@@ -37,6 +37,7 @@ class Reading(NamedTuple):
 
     cpu_s: float
     queued_s: float
+    spun_s: float = 0.0  # the part of `cpu_s` in which it only waited
 
 
 class Floating:
@@ -64,13 +65,17 @@ class Floating:
         """
         table, place, passed_s = self._table, self._place, max(now - self._looked_at, 1e-6)
         kept, used_s, longest_s, uses = math.exp(-passed_s / MEMORY_S), 0.0, 0.0, {}
+        spun_s = 0.0  # a rank that had to queue was not spinning on a CPU that nobody wanted
         for rank, reading in readings.items():
             before = self._readings.get(rank, reading)
             cpu_s, queued_s = reading.cpu_s - before.cpu_s, max(reading.queued_s - before.queued_s, 0.0)
             used_s, longest_s = used_s + cpu_s, max(longest_s, cpu_s + queued_s)
+            spun_s += min(max(reading.spun_s - before.spun_s - queued_s, 0.0), cpu_s)
             usual = self._uses.get(rank, table.share[place] / len(readings))
             uses[rank] = kept * usual + (1 - kept) * min(cpu_s / passed_s, 1.0)
         self._looked_at, self._readings, self._uses = now, readings, uses
+        table.taken_s[place] += used_s + serving_s - spun_s
+        table.spun_s[place] += spun_s
         table.log_slack[place] = math.asinh(self.slack_s)
         yields = now < self._yields_until
         table.floats_until[place] = now if yields else now + STALE_S
