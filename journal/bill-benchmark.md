@@ -39,7 +39,7 @@ references cannot see. **A run of real solvers is good to about 0.01 when the ho
 - The controller and the store share the machines' cores. They took 0.003 of the bill.
 - All machines share one memory system and a loopback network. Only separate machines can show what spreading a job costs.
 - A pilot run sizes the jobs, and makes them up to a fifth too long, since the host empties as the pilot's jobs end. Whole runs took 12.9 to 14.8 minutes.
-- A program with spare ranks is missing, since `ebbtide run` cannot yet take a fixed size below its ranks.
+- Once `ebbtide run` could take a fixed size below its ranks, one Python job of each mix became a program with three ranks a worker: `shield`, `swing` and `burner`. Their runs under `mpiexec` are the same, and so are the floors. The figures of the claims policy are from before that.
 
 ## The trials that it is to check
 

@@ -54,14 +54,16 @@ class Case:
             params = self._arguments(slowness) | {"blocks": self.entry.blocks_a_worker * self.entry.size}
             return JobConfig(f"{self.folder()}/as_job.py:Solve", params=params, **common)
         command = outcomes.command_of(self.recipe(slowness), self.folder())
-        return JobConfig(command=command, directory=str(self.folder()), **common)
+        ranks = self.entry.ranks_a_worker * self.entry.size
+        return JobConfig(command=command, directory=str(self.folder()), ranks=ranks, **common)
 
     def faults(self, client: Client, right: list[bytes]) -> list[str]:
         """How the completed job's answer differs from what the ranks printed under `mpiexec`."""
-        if self.entry.blocks_a_worker:  # more blocks than ranks add up in another order
-            answer = client.result(self.name)
-            return [] if math.isclose(answer, float(right[0]), rel_tol=TOLERANCE) else [f"{answer} for {right[0]}"]
+        if self.entry.blocks_a_worker:
+            return _unless_close(client.result(self.name), float(right[0]))
         printed = outcomes.printed_by_rank(client, self.name)
+        if self.entry.ranks_a_worker > 1:
+            return _unless_close(float(printed[0]), float(right[0]))
         return differences(self.recipe(), right, [printed[rank] for rank in range(self.entry.size)])
 
     def _arguments(self, slowness: dict[int, float]) -> dict[str, str | int]:
@@ -76,6 +78,11 @@ class Case:
     @property
     def _nominal_s(self) -> float:
         return self.iterations / PROGRAMS[self.entry.problem].steps_a_second
+
+
+def _unless_close(answer: float, right: float) -> list[str]:
+    """More parts than under `mpiexec` add up in another order."""
+    return [] if math.isclose(answer, right, rel_tol=TOLERANCE) else [f"{answer} for {right}"]
 
 
 def pilot(entry: Entry, built: Path) -> Case:

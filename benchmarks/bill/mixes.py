@@ -16,10 +16,15 @@ class Entry:
     blocks_a_worker: int = 0  # of a Python job; with none, it is an MPI program
     begins: float = 0.0  # as parts of the run
     lasts: float = 1.0
+    ranks_a_worker: int = 1  # of a program on a cluster; under `mpiexec` it has one
 
 
 def spare(problem: str, size: int, **when: float) -> Entry:
     return Entry(problem, "spare ranks", size, blocks_a_worker=3, **when)
+
+
+def spare_program(problem: str, size: int) -> Entry:
+    return Entry(problem, "spare ranks", size, ranks_a_worker=3)
 
 
 # The jobs of a lane follow each other, and so take the same cores under `mpiexec`.
@@ -29,7 +34,7 @@ MIXES: dict[str, list[Lane]] = {
     # Fixed arithmetic.
     "solvers": [
         [spare("tokamak", 8)],
-        [spare("shield", 6)],
+        [spare_program("shield", 6)],
         [Entry("thruster", "one a core", 6)],
         [Entry("droplet", "one a core", 4)],
         [Entry("groundwater", "tight", 3, blocks_a_worker=1)],
@@ -38,7 +43,7 @@ MIXES: dict[str, list[Lane]] = {
     ],
     # Work by the processor's clock, for tuning.
     "clocked": [
-        [spare("swing", 9)],
+        [spare_program("swing", 9)],
         [spare("hotspot", 6)],
         [Entry("tide", "one a core", 5)],
         [Entry("chatter", "tight", 4)],
@@ -49,7 +54,7 @@ MIXES: dict[str, list[Lane]] = {
     # Nothing may be tuned on this one. Run it under Ebbtide only to judge a finished policy.
     "held-out": [
         [spare("dosimetry", 10)],
-        [spare("burner", 5)],
+        [spare_program("burner", 5)],
         [Entry("aquifer", "one a core", 6)],
         [Entry("espresso", "tight", 4)],
         [spare("pendulums", 2, lasts=0.4), spare("thruster", 2, begins=0.5, lasts=0.5)],
@@ -57,7 +62,7 @@ MIXES: dict[str, list[Lane]] = {
         [Entry("seismic", "tight", 2, blocks_a_worker=1)],
     ],
     # Shows on two cores that the benchmark works.
-    "smallest": [[spare("steady", 1)], [Entry("swing", "one a core", 1)]],
+    "smallest": [[spare("steady", 1)], [spare_program("swing", 1)]],
 }
 
 

@@ -82,6 +82,19 @@ def test_a_slurm_script_runs_unchanged_even_with_windows_line_ends(shared_cluste
     assert not list(case.glob(".ebbtide-copy*"))
 
 
+def test_workers_is_the_fixed_size_of_the_jobs_that_have_more_ranks(shared_cluster, case):
+    write(case, {"job.sh": "srun -n 1 sh -c 'echo 10 > mesh'\nmpiexec -n 5 ./solver"})
+    run_command("batch", "--wait", "--workers", "2", "-J", "spare", "job.sh", cwd=case)
+    assert (case / "solution").read_text() == "60 None\n"
+    with shared_cluster.client() as client:
+        jobs = [client.job(job.id) for job in client.jobs() if job.name == "spare"]
+        sizes = {(job.spec.blocks, job.limits.workers, job.limits.max_workers) for job in jobs}
+        assert sizes == {(1, 1, 1), (5, 2, 5)}
+        spare = client.run(["./solver"], 6, workers=2, directory=case, policy="fixed")
+        assert client.wait(spare.id, 120).state == "completed"
+        assert sum(task.role == "worker" for task in client.seats(spare.id)) <= spare.limits.workers == 2
+
+
 def test_the_script_runs_on_detached_and_as_it_was_submitted(case, tmp_path):
     write(case, {"Allrun": ALLRUN.replace("echo 5", f"until [ -e {tmp_path}/go ]; do sleep 0.1; done\necho 5")})
     pid = int(run_command("batch", "--parsable", "case/Allrun", "./solver", cwd=tmp_path).stdout)

@@ -213,6 +213,8 @@ def test_the_program_is_found_as_mpiexec_finds_it(case, monkeypatch):
         (["./solver", ".git/HEAD"], {}, "not shipped"),
         (["./solver"], {"workers": 2049}, "from 1 to 2048"),
         (["./solver"], {"max_workers": 5}, "has 4 ranks"),
+        (["./solver"], {"ranks": 3}, "`workers` is 4, but the job has 3 ranks"),
+        (["./solver"], {"ranks": 2049}, "from 1 to 2048"),
         (["./solver"], {"params": {"size": 3}}, "`params` does not apply"),
     ],
 )

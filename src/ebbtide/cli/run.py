@@ -29,7 +29,10 @@ if TYPE_CHECKING:
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
-@click.option("-n", "-np", "--ranks", "workers", type=WORKERS, required=True, help="Its ranks, and its fixed size.")
+@click.option("-n", "-np", "--ranks", type=WORKERS, required=True, help="Its ranks, whose number never changes.")
+@click.option(
+    "--workers", type=WORKERS, help="Its fixed size: the cores that you would give it without Ebbtide. [default: RANKS]"
+)
 @click.option("--include", multiple=True, metavar="PATH", help="Ship this even if it is ignored or large. Repeatable.")
 @job_options
 @click.option("--parsable", is_flag=True, help="Print only the job's id, and return at once.")

@@ -56,6 +56,7 @@ class JobConfig(Struct, frozen=True):
     command: Annotated[list[str], Meta(min_length=1)] | None = None  # in place of `target`: an MPI program
     directory: str | None = None  # with `command`: where it is given
     stdin: str | None = None  # with `command`: the file that rank 0 reads
+    ranks: Size | None = None  # with `command`: by default, one for each of its `workers`
     name: str | None = None
     workers: Size | None = None  # the size that it would run at without Ebbtide
     min_workers: Size | None = None
@@ -126,7 +127,7 @@ def _check_env_table(file: str, env: dict[str, str | int | float]) -> None:
 def _checked(config: JobConfig) -> JobConfig:
     if bool(config.target) == bool(config.command):
         raise ConfigError("a job needs either a `target`, which is a Python class, or the `command` of an MPI program")
-    unused = ("params", "from_job", "keep_iterating", "python") if config.command else ("directory", "stdin")
+    unused = ("params", "from_job", "keep_iterating", "python") if config.command else ("directory", "stdin", "ranks")
     if given := next((key for key in unused if getattr(config, key) not in (None, {})), None):
         raise ConfigError(f"`{given}` does not apply to a job with a `{'command' if config.command else 'target'}`")
     return config
@@ -228,16 +229,23 @@ def _outside_imports(chosen: Plan, built: first_build.BuildReport) -> set[str]:
     return {*built.installed, *named.difference(path.stem for path in chosen.files if path.parent in tops)}
 
 
+def count_ranks(config: JobConfig) -> int:
+    """A program's ranks. It has one for each worker of its fixed size, unless `ranks` gives it more."""
+    if not (ranks := config.ranks or config.workers) or ranks > MAX_RANKS:
+        raise ConfigError(f"a program needs its number of `ranks` (-n), from 1 to {MAX_RANKS}")
+    return ranks
+
+
 def _prepare_program(
     config: JobConfig, command: list[str], environment: api.Environment, planning: Callable[..., Plan]
 ) -> api.Submission:
-    if not config.workers or config.workers > MAX_RANKS:
-        raise ConfigError(f"a program needs `workers` (-n), its number of ranks, from 1 to {MAX_RANKS}")
+    ranks = count_ranks(config)
+    spec = _spec(structs.replace(config, workers=config.workers or ranks), ranks)
     directory, own = config.directory or ".", own_folders.as_typed(config.own)
     program, files = plan_program(
         command, directory, config.include, config.stdin, environment.variables, planning, own
     )
-    spec = structs.replace(_spec(config, config.workers), program=program)
+    spec = structs.replace(spec, program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)
     return with_files(api.Submission(spec, b"", environment=environment, after=config.after), files, ())

@@ -34,6 +34,7 @@ class Directives:
     chdir: str = "."
     time_s: float = 0.0  # 0 for no limit
     export: str = "ALL"
+    workers: int | None = None  # Ebbtide's own, which only the command line gives
     unused: list[str] = field(default_factory=list)  # as they were written
 
     def variables(self, inherited: Mapping[str, str], batch: str, folder: str) -> dict[str, str]:
