@@ -32,6 +32,6 @@ Before, any earlier signal of that number from the rank excused a stranger's, wh
 So a new process that the rank's own signal reaches may show the sender 0.
 
 **Cost.** Each signal that a rank sends now stops twice, at the call and at the delivery, and so does `sigpending`. Nobody can steer a solver by a signal from outside.
-Once the worker has sent a rank in a namespace SIGXCPU for its limit, a stranger's SIGXCPU looks the same. An untraced rank shows no signals, so there [the fault remains in part](untraced-rank-hides-a-caught-signal.md).
+Once the worker has sent a rank in a namespace SIGXCPU for its limit, a stranger's SIGXCPU looks the same. An untraced rank shows no signals, so [no job runs without a tracer](untraced-rank-hides-a-caught-signal.md).
 
 **Tests.** `tests/snapshot/test_own_kills.py`, and `test_a_solver_that_catches_a_signal_from_outside_does_not_complete_early` in `tests/programs/test_own_kills.py`.

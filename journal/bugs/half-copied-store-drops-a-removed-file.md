@@ -1,6 +1,6 @@
 # In a half-copied store, a resumed job does without a file that it had removed
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). With no shared folder, a job had removed an outside input since its last save, and failed. It was resumed when a copy had brought its checkpoint, but not
 `removed/` and `elsewhere/`. It completed with 0 for 42, and the file was not put back.
@@ -23,7 +23,14 @@ The wait is back, and goes by the count that the earlier release has recorded.
 
 **Cost.** Such a job needs `--own`, or else `--unsaved`, with which its owner accepts that those paths are never rolled back.
 
-**Still open.** A job of an earlier release that has no count, because it was running at a crash or a `down --now`, or because ed243df4 stopped it. Nothing tells objects that are on their way from none.
-To hold every such job in a copied store until its owner answers would stall all the running jobs of a cluster that is moved and upgraded at once, though hardly any has changed an outside file.
+**The last gap.** A job of an earlier release has no count if it was running at a crash or a `down --now`, or if ed243df4 stopped it. Those releases also wrote 0 both for "none" and for "not counted".
+Nothing tells objects that are on their way from none. We first left that open, so as not to stall the running jobs of a cluster that is moved and upgraded at once. But a wait costs less than a wrong answer.
 
-**Tests.** `tests/snapshot/test_fence.py`, and for earlier releases' jobs `tests/directory/test_older_jobs.py` and `tests/control/test_copied_store.py`; for the open part, `tests/known_issues/test_half_copied_store.py`.
+**Second rule.** A record of format 3 or 4 whose job has run, and which has no count, is read as having more objects than any store can show. So in a store that is younger than the job, it waits by name until its owner
+resumes it. A job that b21e84fa suspended with its ranks held at the checkpoint has no such objects, and does not wait.
+The owner's word, like the count, holds for that one copy of the store. The doubt ends only when the job iterates again, which shows that its workers have read the objects and let it run.
+It goes by the time of the submission, since a new leader may record an old checkpoint, and so renew the time of the last save.
+
+**Cost.** One `ebbtide resume JOB` for each such job, and only if the store has been copied since the job was submitted.
+
+**Tests.** `tests/snapshot/test_fence.py`, and for earlier releases' jobs `tests/directory/test_older_jobs.py` and `tests/control/test_copied_store.py`.

@@ -12,6 +12,6 @@ Status: fixed
 the tracer knows every call that sends one, the signal at a parent's death, and those that the kernel sends for terminals and timers.
 The first version missed the kills at the end of a parent thread, and of a nested namespace.
 
-**What remains.** An untraced rank shows only the end of its first process.
+An untraced rank would show only the end of its first process, and [no job has such ranks](untraced-rank-hides-a-caught-signal.md).
 
 **Tests.** `test_a_kill_of_any_process_is_a_kill_of_the_rank` and `test_a_program_may_end_its_own_helpers_in_any_way` in `tests/programs/test_own_kills.py`.

@@ -9,7 +9,7 @@ Status: partly fixed
 **Fix.** An own host is `unfit` if its checkpoint folder lacks the store's mark, or if it has no tracing and the cluster no shared folder. If `/var/tmp` is mounted `noexec`, `join` takes `/tmp`, if that is a local disk and is not. The home folder is promised to stay untouched, and a `/tmp` in memory may be too small for jobs that run today. A `noexec` folder that the operator names, or a host with no other, still serves Python jobs; there a program [still loses an attempt](noexec-host-takes-programs.md).
 A Slurm node that reaches the controller by a name for loopback offers the address that leads to the other nodes.
 
-An untraced machine with no shared folder now keeps a job's directory on its own disk, and a job that spans it and another fails by name. So such an own host is `unfit` only beside one that allows tracing.
+An own host that allows no tracing is now [always `unfit`](untraced-rank-hides-a-caught-signal.md).
 A host that lacks a job's Python ends only the attempt, so a job whose Python is nowhere fails after `max_rollbacks` tries. At a cloud's cap a job goes back to a barred machine once, and then waits while it is exchanged, which begins at once. One whose own processes crash or are killed does not wait.
 
 Slurm is told to leave out the nodes of machines that were of no use to a job within the hour, if `sbatch --test-only` says that enough others are free at once. Otherwise a request could wait for ever beside an idle node that is sound.

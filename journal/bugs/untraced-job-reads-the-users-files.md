@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Superseded: [no job runs on such a host any longer](untraced-rank-hides-a-caught-signal.md).
+
 **Found by** an independent tester (a model). On a host that allows no tracing, `echo new > restart; cat /home/me/case/restart` printed `old` and completed. An ignored file, or one above the directory, was silently missing.
 
 **Cause.** A job runs in a copy of its directory. Only the tracer leads the user's own paths into that copy, and stops a job that needs a placeholder. The manual said so, but a remark is no guard.
@@ -17,4 +19,4 @@ Status: fixed
 
 **Cost.** On such hosts every job needs the option, though most would have been right. `ebbtide.run` needs none, since it runs in the caller's own directory.
 
-**Test.** The last test of `tests/data/test_own_folders.py`.
+**Test.** The first test of `tests/snapshot/test_untraced.py`.

@@ -2,6 +2,8 @@
 
 Status: fixed
 
+Superseded: [no job runs on such a host any longer](untraced-rank-hides-a-caught-signal.md).
+
 **Found by** an independent tester (a model). On a host with no tracing, a job that appends to an outside file lost a machine, and completed with 213 rows for 150.
 
 **Cause.** Only the tracer notes such changes, and the job began again from its setup all the same.

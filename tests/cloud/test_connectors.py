@@ -135,18 +135,17 @@ def test_up_says_when_the_rosters_address_has_changed(tmp_path, monkeypatch, por
     assert ("join.json" in said) == (port != 7001)
 
 
-def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing_and_no_shared_folder(tmp_path):
+def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing(tmp_path):
     folders = {"stores.checkpoints": str(tmp_path)}
     assert "mount it" in survey.missing_folder(folders)
     (tmp_path / MARKS).mkdir()
     assert not survey.missing_folder(folders)
 
-    def entry(mode, folders):
+    def entry(mode):
         traits = structs.replace(survey.measure(1, None, False), mode=mode)
-        report = messages.Report(mode, "", 0, traits, offer=mode, is_confined=survey.is_confined(traits, folders))
+        report = messages.Report(mode, "", 0, traits, offer=mode)
         return messages.Entry(report, 0.0, True)
 
-    traced, untraced = both = [entry(mode, folders) for mode in ("plain", "untraced")]
-    assert "need `stores.shared`" in choice.obstacle(untraced.report, both) and list(choice.offers(both)) == ["plain"]
-    assert not choice.offers([messages.Entry(traced.report, 3600.0, False), untraced]) and choice.offers([untraced])
-    assert len(choice.offers([traced, entry("untraced", folders | {"stores.shared": str(tmp_path)})])) == 2
+    _, untraced = both = [entry(mode) for mode in ("plain", "untraced")]
+    assert "cannot trace" in choice.obstacle(untraced.report) and list(choice.offers(both)) == ["plain"]
+    assert not choice.offers([untraced])

@@ -110,7 +110,7 @@ async def test_large_hosts_of_the_usual_kind_go_first_and_barred_or_outdated_one
         await rack.join(name, **traits)
     entries = await rack.provider.hosts()
     assert list(map(host_of, choice.offers(entries, {"barred"}, {"doubtful"}))) == ["large", "small", "odd", "doubtful"]
-    assert "0.1" in choice.obstacle((await rack.until("old", bool)).report, [])
+    assert "0.1" in choice.obstacle((await rack.until("old", bool)).report)
     (instance,) = await rack.provider.launch("t", 1, rack.bench.bootstrap, {"barred"}, {"doubtful"})
     assert (host_of(instance.id), instance.slots) == ("large", 8)
     outline, odd = await host.fetch_outline(rack.invitation, "odd"), (await rack.until("odd", bool)).report.traits

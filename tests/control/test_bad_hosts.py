@@ -3,7 +3,6 @@
 import asyncio
 import os
 import random
-from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, MagicMock, patch
 
@@ -11,11 +10,8 @@ import pytest
 from msgspec import structs
 
 from ebbtide.cloud.hosts.messages import host_of
-from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.launcher import interface, resident
-from ebbtide.launcher.ranks import ProcessRanks
-from ebbtide.protocol.control import Broken, LaunchSpec, TaskOrder
-from ebbtide.runtime.worker import rank_setup
+from ebbtide.protocol.control import Broken
 from tests.control.standins import StandInAgent
 from tests.control.test_own_hosts import Rack
 from tests.control.test_queue import ask, runs
@@ -142,26 +138,14 @@ def test_a_job_that_stalls_on_every_host_fails_in_the_end_and_can_be_resumed():
     rack.until(lambda: rack.saves_on_sound_hosts(job), 600)
 
 
-def test_an_untraced_host_needs_no_shared_folder():
-    launch = LaunchSpec(JobSpec("job", "job.py:Job", {}, 2, Limits(1, 1, 2), "fixed"), None, None, "", "")
-    context = SimpleNamespace(launch=launch, order=TaskOrder("j", 1, 0, "worker"), code=Path(), scratch=Path())
-    site = rank_setup._site(context, is_traced=False)
-    assert site.shared and not site.is_read_only
-
-
 async def test_a_host_that_lacks_a_programs_python_ends_only_the_attempt(monkeypatch, tmp_path):
     assert interface.Failed not in await events_of_a_start(monkeypatch, tmp_path, why_no_python="it is not there")
 
 
-@pytest.mark.parametrize(("machines", "answer"), [("aa", interface.Opened), ("ab", interface.Failed)])
-def test_ranks_whose_directory_is_on_their_own_machine_never_run_beside_anothers(machines, answer):
-    worker = MagicMock(_settings=SimpleNamespace(is_confined=True, machine="a", host=MagicMock()))
-    ProcessRanks.order(worker, interface.Open(1, [0, 1], dict(enumerate(machines))))
-    assert [type(call.args[0]) for call in worker._background.emit.call_args_list] == [answer]
-
-
 def test_a_job_whose_untraced_ranks_may_have_changed_outside_files_runs_again_only_on_request(world):
-    world.coordinator(job := world.start()).is_untraced = True
+    held = world.core.jobs[job := world.start()]
+    held.record.ran_untraced = True  # as an earlier release has recorded
+    held.save()
     world.run(2)
     world.kill_machine(world.tasks(job)[0].machine)
     world.take_over()

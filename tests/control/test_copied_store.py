@@ -1,5 +1,6 @@
 """After a restore, a host may go on saving into the folder that was moved away."""
 
+import math
 import os
 import shutil
 from contextlib import nullcontext
@@ -9,6 +10,7 @@ import pytest
 from msgspec import msgpack
 
 from ebbtide.control import store_io
+from ebbtide.control.core import records
 from ebbtide.control.core.job_events import offers, reports
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.store_requests import FindOffer, UpdateArchive
@@ -246,3 +248,52 @@ def test_an_earlier_releases_job_waits_until_a_copy_has_brought_what_is_known_of
         assert not world.tasks(job) and "files outside its directory" in world.status(job).reason
         resume(world, job) if then == "another resume" else world.blobs.put(f"jobs/{job}/{late}", [b"it has come"])
     world.until(lambda: world.status(job).state == "running", 100)
+
+
+def as_written_by(world, job, format):
+    record = msgpack.decode(msgpack.encode(records.decode("", world.store[f"jobs/{job}"], records.JobRecord)))
+    world.store[f"jobs/{job}"] = msgpack.encode(record | {"format": format})
+
+
+def crashed_under(format):
+    job = (world := World()).start()
+    world.until(lambda: world.status(job).saved)
+    world.run(20)
+    for task in world.tasks(job):
+        world.kill_machine(task.machine)
+    as_written_by(world, job, format)
+    world.take_over()
+    return world, job
+
+
+@pytest.mark.parametrize("format", [3, 4])
+def test_an_earlier_releases_job_with_no_count_waits_in_each_copy_of_the_store_until_its_owner_resumes_it(format):
+    world, job = crashed_under(format)
+    for _ in range(2):  # the wait outlasts a leader
+        world.core.store_arrived(arrived_at := world.now)
+        world.run(200)
+        assert world.status(job).term > 1 and not world.tasks(job)
+        assert "files outside its directory" in world.status(job).reason and job in world.core.warning
+        world.take_over()
+    world.core.store_arrived(arrived_at)
+    world.run(5)
+    resume(world, job)
+    world.until(lambda: world.tasks(job), 100)
+    world.coordinator(job).failed = "under an earlier release the job has changed /data/input"
+    world.until(lambda: world.status(job).state == "failed")
+    world.core.store_arrived(world.now)
+    resume(world, job)
+    world.run(200)
+    assert not world.tasks(job)
+    resume(world, job)
+    world.until(lambda: world.status(job).state == "running", 100)
+    assert not world.core.jobs[job].record.outside_objects
+
+
+@pytest.mark.parametrize(("format", "is_copied"), [(2, True), (4, False), (records.FORMAT, True)])
+def test_no_job_waits_for_notes_of_outside_files_that_cannot_be_on_their_way(format, is_copied):
+    world, job = crashed_under(format)
+    world.core.store_arrived(math.inf)
+    world.run(5)
+    world.core.store_arrived(world.now if is_copied else world.core.jobs[job].submitted.submitted_at - 1)
+    world.until(lambda: world.status(job).term > 1 and world.status(job).state == "running", 200)

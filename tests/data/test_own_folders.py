@@ -2,15 +2,11 @@
 
 import os
 import signal
-import subprocess
-import sys
-from pathlib import Path
 
 import pytest
 
 from ebbtide.client import RefusedError
 from ebbtide.client.submission import JobConfig, load_job_config, prepare
-from ebbtide.cluster import attach
 from ebbtide.job.api import JobError
 from ebbtide.job.loading import whole_folder
 from tests.conftest import eventually, run_command
@@ -138,34 +134,3 @@ def test_a_folder_that_cannot_be_owned_is_refused_by_name(shared_cluster, tmp_pa
 def test_a_job_files_folders_are_relative_to_the_file(tmp_path):
     write(tmp_path, {"case/job.toml": 'command = ["true"]\nworkers = 1\nown = ["../out"]', "out/a": ""})
     assert prepare(load_job_config(f"{tmp_path}/case/job.toml")).spec.own == [str(tmp_path / "out")]
-
-
-def test_a_host_without_tracing_takes_edits_but_never_mistakes_the_users_files_for_the_copy(tmp_path):
-    write(tmp_path, {"case/go": "", "case/.ebbtideignore": "go", "out/log": ""})
-    start = f"""
-import errno, pathlib
-from tests import conftest
-from tests.snapshot.hosts import deny
-deny({{"ptrace": errno.EPERM}})
-conftest.quick_cluster(pathlib.Path({str(tmp_path)!r}))
-"""
-    subprocess.run([sys.executable, "-c", start], cwd=Path(__file__).parents[2], check=True)
-    with attach(tmp_path / "cluster") as cluster, cluster.client() as client:
-        job = client.run(
-            ["sh", "-c", f"echo a > {tmp_path}/out/log"], 1, directory=tmp_path / "case", own=[tmp_path / "out"]
-        )
-        assert "--own needs a tracer" in client.wait(job.id, 120).error and not (tmp_path / "out/log").read_text()
-        write(tmp_path, {"case/restart": "old"})
-        job = client.run(
-            ["sh", "-c", f"echo new > restart; cat {tmp_path}/case/restart"], 1, directory=tmp_path / "case"
-        )
-        assert "submit it again with `--untraced`" in client.wait(job.id, 120).error
-        words = "run", "-C", cluster.directory, "-n", 1, "--untraced", "cat", "restart"
-        assert run_command(*words, cwd=tmp_path / "case").stdout == "old"
-        job = client.run(
-            ["sh", "-c", "until [ -s go ]; do sleep 0.1; done"], 2, directory=tmp_path / "case", untraced=True
-        )
-        eventually(lambda: client.job(job.id).state == "running")
-        write(tmp_path, {"case/go": "now"})
-        client.put(job.id, tmp_path / "case/go")
-        assert client.wait(job.id, 120).state == "completed"

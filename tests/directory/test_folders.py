@@ -66,14 +66,6 @@ def test_a_name_that_is_gone_is_free_again_and_leaves_no_note(tmp_path):
         job.ranks[2].write("part-1", b"")
 
 
-def test_untraced_ranks_may_have_a_directory_each(tmp_path):
-    job = Job(tmp_path, "private", ranks=2, watched=False)
-    for rank, calls in job.ranks.items():
-        Path(calls.cwd, "out").write_text(str(rank))
-    job.mark(final=True)()
-    assert job.fetch() == {"out": b"0", "out.rank-1": b"1"}
-
-
 @pytest.mark.parametrize("site", [{"mode": "shared"}, {"mode": "private"}, {"is_python_job": False}], ids=str)
 def test_a_program_and_a_job_that_has_chosen_do_not_stop(tmp_path, site):
     job = Job(tmp_path, **{"mode": "unsaid", "is_python_job": True} | site)

@@ -131,16 +131,6 @@ def test_a_new_job_gets_the_files_of_the_job_that_it_starts_from(tmp_path, mode)
     assert new.fetch() == {"part": b"one", "_parent/above": b"two"}
 
 
-def test_the_files_of_ranks_that_are_not_traced_are_found_at_the_end(tmp_path):
-    job = Job(tmp_path, shipped={"same": b"1", "changed": b"2", "removed": b"3"}, watched=False)
-    cwd = Path(job.ranks[0].cwd)
-    (cwd / "changed").write_bytes(b"44")
-    (cwd / "new").write_bytes(b"5")
-    (cwd / "removed").unlink()
-    job.mark(final=True)()
-    assert job.fetch() == {"changed": b"44", "new": b"5"}
-
-
 def test_a_machine_that_does_not_see_the_shared_folder_says_so_and_does_not_make_it(tmp_path):
     job = Job(tmp_path)
     remove_tree(tmp_path / "shared")

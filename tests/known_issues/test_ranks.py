@@ -16,7 +16,6 @@ from tests.launcher.rig import build, program_spec, run
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_hosts import error_of_an_unreadable_program
-from tests.snapshot.test_untraced import status_after_sigterm
 
 PRINTS_ITS_MEMORY = """#include <mpi.h>
 #include <stdio.h>
@@ -97,8 +96,3 @@ os.wait()
     async with Run(sys.executable, "-c", code) as rank:
         await rank.finish()
         expect(rank.rank.outside_kill is None, "it passes for a kill from outside")
-
-
-@known("only a tracer sees a signal arrive")
-async def test_an_untraced_rank_that_alone_gets_a_signal_and_catches_it_counts_as_killed():
-    expect(await status_after_sigterm(reaches_parent=False) != 0, "it has ended with 0")

@@ -1,6 +1,5 @@
 """Both kinds of job on hosts that allow less than this one."""
 
-import errno
 import os
 from pathlib import Path
 
@@ -14,11 +13,11 @@ HERE = Path(__file__).parent
 AS_A_USER = ("unshare", "--map-user=1000", "--map-group=1000")
 
 
-async def run_both(seams, scratch, moves):
+async def run_both(seams, scratch):
     """Returns what the program and the Python job gave. The workers' own words go to a file."""
     os.dup2(os.open(scratch / "log", os.O_WRONLY | os.O_CREAT), 2)
     os.environ["SEAMS_STOP"] = str(stop := scratch / "stop")
-    enough = touching(stop, 1, 1) if moves else lambda summary: summary.refusals and stop.touch()
+    enough = touching(stop, 1, 1)
     program = run(program_spec(["./seams", "async_io,both_streams"], 2), seams, OFTEN, enough)
     stop.unlink()
     return program, run(python_spec("jobs.py:Until", 3, stop=str(stop)), HERE, OFTEN, enough)
@@ -31,13 +30,5 @@ def assert_right(seams, program, job):
 
 @pytest.mark.parametrize("denied", [{}, DOCKER], ids=["namespaces", "plain"])
 def test_an_ordinary_users_jobs_move_and_roll_back(seams, tmp_path, denied):
-    (program, _), (job, _) = Host(True, denied, AS_A_USER).run(run_both, seams, tmp_path, True)
+    (program, _), (job, _) = Host(True, denied, AS_A_USER).run(run_both, seams, tmp_path)
     assert_right(seams, program, job)
-
-
-def test_without_ptrace_jobs_run_unmoved_and_say_so(seams, tmp_path):
-    runs = Host(True, {"ptrace": errno.EPERM}).run(run_both, seams, tmp_path, False)
-    assert_right(seams, *(outcome for outcome, _ in runs))
-    for _, summary in runs:
-        assert not summary.moves and not summary.checkpoints and "allows no tracing" in summary.refusals[0]
-    assert "can be neither moved nor saved" in (tmp_path / "log").read_text()

@@ -135,7 +135,7 @@ def test_the_unit_repeats_the_options_that_were_given_and_waits_out_the_notice(d
 
 
 @pytest.mark.parametrize(
-    ("denied", "warning"), [(DOCKER, "Ranks run in plain mode"), ({"ptrace": errno.EPERM}, "never saved or moved")]
+    ("denied", "warning"), [(DOCKER, "Ranks run in plain mode"), ({"ptrace": errno.EPERM}, "can run no job")]
 )
 def test_joining_says_what_the_host_cannot_do(directory, denied, warning):
     script = f"import tests.snapshot.hosts as h, ebbtide.cli.main as m; h.deny({denied}); m.main()"

@@ -1,4 +1,4 @@
-"""A cluster whose hosts forbid `ptrace` still runs jobs."""
+"""A host that forbids `ptrace` runs no job. It can still build one for its submission, as an untraced rank."""
 
 import asyncio
 import errno
@@ -11,10 +11,10 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base import linux
+from ebbtide.snapshot.host import NEEDS_TRACING
 from ebbtide.snapshot.setup import Mode
 from tests.conftest import eventually
 from tests.data.rig import cluster_for
-from tests.launcher.rig import python_spec, run
 from tests.snapshot.hosts import Host
 from tests.snapshot.rig import Run
 
@@ -25,40 +25,23 @@ STRAYS = {
 }
 
 
-async def run_and_ask_to_grow(scratch):
+async def errors_of_jobs(scratch):
+    """With no tracer, the program would read the user's stale file, and a signal could end it early with status 0."""
     os.dup2(os.open(scratch / "log", os.O_WRONLY | os.O_CREAT), 2)
-    (scratch / "code").mkdir()
-    os.chdir(scratch / "code")
+    (case := scratch / "case").mkdir()
+    os.chdir(case)
     shutil.copy(JOBS / "jobs.py", ".")
+    (case / "restart").write_text("old")
+    script = f'trap "exit 0" TERM; touch {scratch}/ran; echo new > restart; cat {case}/restart'
     with cluster_for("shared", scratch) as cluster, cluster.client() as client:
-        job = client.submit(
-            "jobs.py:Until", {"stop": str(scratch / "stop")}, workers=2, policy="fixed", untraced=True
-        ).id
-        why = eventually(lambda: client.job(job).unsavable, 100)
-        client.scale(job, 3)
-        reached = client.job(job).iteration
-        running = eventually(lambda: (now := client.job(job)).iteration > reached + 20 and now, 100)
-        (scratch / "stop").touch()
-        return why, (running.workers, running.saved), client.wait(job, 100).rollbacks, client.result(job)
+        jobs = [client.run(["sh", "-c", script], 1), client.submit("jobs.py:Until", {"iterations": 1}, workers=1)]
+        return [client.wait(job.id, 100).error for job in jobs]
 
 
-def test_a_job_runs_unmoved_to_the_right_answer_and_its_status_says_why(tmp_path):
-    why, size_and_saved, rollbacks, result = Host(True, {"ptrace": errno.EPERM}).run(run_and_ask_to_grow, tmp_path)
-    assert "allows no tracing" in why and size_and_saved == (2, None) and not rollbacks
-    assert result == run(python_spec("jobs.py:Until", 3, iterations=result[0]), JOBS)[0].result
-
-
-async def status_after_sigterm(reaches_parent):
-    script = 'trap "exit 0" TERM; echo $PPID ready; while sleep 0.01; do :; done'
-    async with Run("/bin/sh", "-c", script, mode=Mode.UNTRACED) as running:
-        await running.until_printed()
-        for pid in [int(running.output.split()[0])] * reaches_parent + [running.rank.pid]:
-            os.kill(pid, signal.SIGTERM)
-        return (await running.rank.ended).status
-
-
-async def test_a_signal_to_every_process_is_a_kill_though_the_rank_catches_it():
-    assert await status_after_sigterm(reaches_parent=True) == -signal.SIGTERM
+def test_no_rank_of_a_job_starts_and_its_error_says_why(tmp_path):
+    errors = Host(True, {"ptrace": errno.EPERM}).run(errors_of_jobs, tmp_path)
+    assert all("allows no tracing" in error and NEEDS_TRACING in error for error in errors), errors
+    assert not (tmp_path / "ran").exists()
 
 
 @asynccontextmanager

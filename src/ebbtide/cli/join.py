@@ -23,7 +23,7 @@ from ebbtide.base.tomlfile import absolute_folder
 from ebbtide.cli import output
 from ebbtide.cli.hosts import HOST_NAME
 from ebbtide.cli.options import IN_FILE, Duration
-from ebbtide.cloud.hosts.choice import CONFINED
+from ebbtide.cloud.hosts.choice import why_no_ranks
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Invitation, Outline, Traits
 from ebbtide.cluster import ClusterError
 from ebbtide.cluster.units import STOP_S, unit_file
@@ -171,13 +171,11 @@ def _describe(name: str, traits: Traits, dedicated: bool) -> None:
 
 
 def _obstacle(invitation: Invitation, traits: Traits, cluster: Outline | None) -> str:
-    from ebbtide.cloud.hosts import survey
-
     if cluster is None:
         return f"the cluster does not answer at {', '.join(invitation.addresses)}"
     if cluster.link_version != traits.link_version:
         return f"the cluster runs another release of Ebbtide, {cluster.release}"
-    return CONFINED if survey.is_confined(traits, invitation.folders) and cluster.mode not in ("", traits.mode) else ""
+    return why_no_ranks(traits)
 
 
 def _this_command(file: Path) -> list[str]:

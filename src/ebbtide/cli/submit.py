@@ -83,11 +83,6 @@ _JOB_OPTIONS = [
     folders_option,
     own_option,
     unsaved_option,
-    click.option(
-        "--untraced/--no-untraced",
-        default=None,
-        help="Let it run on a host that allows no tracing. It must use only shipped files there, by relative paths.",
-    ),
     click.option("--submission-id", help="Any name for this submission. Repeating it makes no second job."),
 ]
 

@@ -82,7 +82,6 @@ class JobConfig(Struct, frozen=True):
     folders: Folders | None = None  # whether the ranks have "one" directory, or one "each"
     unsaved: list[str] = []  # what it may change outside its directory, with no rollback
     own: list[str] = []  # further folders that go with the job, which may change them
-    untraced: bool = False  # whether it may run on a host that allows no tracing
     params: dict[str, Any] = {}
     policy_options: dict[str, float] = {}
     env: dict[str, str | int | float] = {}  # variables to set over the submitter's own
@@ -276,7 +275,6 @@ def _spec(config: JobConfig, blocks: int) -> JobSpec:
         own=list(map(str, own_folders.real_paths(own_folders.as_typed(config.own)))),
         threads=config.threads or 1,
         folders=config.folders,
-        untraced=config.untraced,
         unsaved=unsaved.absolute(config.unsaved),
         rank_bytes=0 if config.memory is None else _memory_bytes(config.memory),
     )

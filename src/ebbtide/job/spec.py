@@ -85,7 +85,6 @@ class JobSpec(Struct, frozen=True):
     own: list[str] = []  # the real paths of further folders that the bundle has, and that the job may change
     folders: Folders | None = None  # by default one, which is read-only if the cluster has no shared folder
     unsaved: list[str] = []  # absolute paths or patterns that the job may change, with no rollback
-    untraced: bool = False  # it may run without a tracer, since it names its files only by relative paths
 
     @property
     def code(self) -> str:

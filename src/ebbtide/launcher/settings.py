@@ -46,4 +46,3 @@ class Settings:
     open_input: Callable[[ReadInput], Opened]  # called on a thread
     isolation: Isolation | None = None  # unless the job is an operator's
     has_inputs: bool = False
-    is_confined: bool = False  # the job's directory is on this machine's disk, and no other machine's ranks can use it

@@ -18,6 +18,9 @@ from ebbtide.snapshot.setup import Command, Mode, Setup
 from ebbtide.snapshot.tracer import Tracer
 from ebbtide.snapshot.tree import Tree
 
+# Only a tracer leads the user's paths into a job's copy, confines the job's changes, and sees a signal that it catches.
+NEEDS_TRACING = "Jobs run only on x86-64 hosts on which a process may trace its children with ptrace"
+
 
 class Host(Struct, frozen=True):
     mode: Mode  # the best that works here

@@ -1,6 +1,6 @@
-"""A rank on a host that cannot trace it. Nothing is known of it but its processes.
+"""A rank that only builds a job for its submission, on a host that cannot trace it.
 
-They all stay below a parent that only waits for them, so even a daemon is metered, stopped and killed with its rank.
+All its processes stay below a parent that only waits for them, so even a daemon is killed with its rank.
 """
 
 import fcntl
@@ -23,7 +23,6 @@ from ebbtide.snapshot.setup import Command, Ending, Setup
 from ebbtide.snapshot.tracer import promise
 
 _NUMBER = struct.Struct("i")
-_ASK_TO_STOP = {signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT, signal.SIGUSR1, signal.SIGUSR2}
 _KILL_EVERY_S, _KILLS = 0.02, 50  # what outlasts these, such as another user's process, is left to the supervisor
 
 
@@ -128,11 +127,7 @@ class Untraced:
 
 
 def _stay_as_parent(first: int, reports: int) -> NoReturn:
-    """Reports the first process's id and then its status, and reaps orphans until no process is left.
-
-    A shutdown or a scheduler signals every process. The rank may catch that and stop early with status 0, unseen. But
-    the signal stays pending here, so the rank then counts as killed by it.
-    """
+    """Reports the first process's id and then its status, and reaps orphans until no process is left."""
     try:
         signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())  # the handlers are the worker's
         linux.name_process("ebb-parent")
@@ -142,8 +137,7 @@ def _stay_as_parent(first: int, reports: int) -> NoReturn:
         while True:
             pid, status = os.wait()
             if pid == first:
-                sent = signal.sigpending() & _ASK_TO_STOP
-                os.write(reports, _NUMBER.pack(-min(sent) if sent else os.waitstatus_to_exitcode(status)))
+                os.write(reports, _NUMBER.pack(os.waitstatus_to_exitcode(status)))
     finally:
         os._exit(0)
 

@@ -3,10 +3,8 @@
 from collections import Counter
 from collections.abc import Collection, Container, Iterable
 
-from ebbtide.cloud.hosts.messages import Entry, Report
+from ebbtide.cloud.hosts.messages import Entry, Report, Traits
 from ebbtide.transport import handshake
-
-CONFINED = "its ranks cannot be traced, and such ranks need `stores.shared`, which the cluster file does not set"
 
 FEW_HOSTS = 7  # so many may well fail together
 
@@ -44,12 +42,15 @@ def usual_kind(entries: Iterable[Entry]) -> tuple[str, str]:
     return max(sorted(slots), key=slots.__getitem__, default=("", ""))
 
 
-def obstacle(report: Report, entries: Iterable[Entry]) -> str:
-    """What an operator must mend before the host can be used. A confined one is used only if all are."""
+def why_no_ranks(traits: Traits) -> str:
+    return "it cannot trace ranks, which needs ptrace and x86-64" if traits.mode == "untraced" else ""
+
+
+def obstacle(report: Report) -> str:
+    """What an operator must mend before the host can be used."""
     if report.traits.link_version != handshake.VERSION:
         return f"it runs another release of Ebbtide than the cluster, {report.traits.release}"
-    is_unwanted = report.is_confined and not all(entry.report.is_confined for entry in entries)
-    return report.obstacle or CONFINED * is_unwanted
+    return why_no_ranks(report.traits) or report.obstacle
 
 
 def offers(entries: Collection[Entry], barred: Container[str] = (), last: Iterable[str] = ()) -> dict[str, int]:
@@ -64,5 +65,5 @@ def offers(entries: Collection[Entry], barred: Container[str] = (), last: Iterab
         return late.get(report.name, 0), (traits.mode, traits.processor) != usual, -traits.slots, report.name
 
     heard = sorted((entry.report for entry in entries if entry.is_heard), key=place)
-    fit = (one for one in heard if one.name not in barred and not obstacle(one, entries))
+    fit = (one for one in heard if one.name not in barred and not obstacle(one))
     return {one.offer: one.traits.slots for one in fit if one.offer}

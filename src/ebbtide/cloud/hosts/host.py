@@ -157,7 +157,6 @@ class Host:
             leaving=self.is_leaving,
             obstacle=self._obstacle,
             answers=link.answers,
-            is_confined=survey.is_confined(self._traits, self._invitation.folders),
         )
 
     @property

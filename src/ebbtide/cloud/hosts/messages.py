@@ -74,7 +74,6 @@ class Report(Struct, frozen=True):
     leaving: bool = False
     obstacle: str = ""  # what an operator must mend before it can start a machine
     answers: int = 0  # the number of the last order on this link that it has dealt with
-    is_confined: bool = False  # see `survey.is_confined`
 
     @property
     def running(self) -> Machine | None:

@@ -61,16 +61,12 @@ def missing_folder(folders: Mapping[str, str]) -> str:
     return ""
 
 
-def is_confined(traits: Traits, folders: Mapping[str, str]) -> bool:
-    """Whether a job with ranks on this host can have none on another."""
-    return traits.mode == Mode.UNTRACED.value and "stores.shared" not in folders
-
-
 def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> Iterator[str]:
-    """What the host cannot do, though it can run jobs."""
+    """What the host cannot do."""
     if traits.mode == Mode.UNTRACED.value:
-        yield f"Jobs need --untraced on this host, and are never saved or moved, since {this_host().why}."
-    elif traits.mode == Mode.PLAIN.value:
+        yield f"It can run no job, since {this_host().why}."
+        return
+    if traits.mode == Mode.PLAIN.value:
         yield f"Ranks run in plain mode, and none that began with namespaces can move here, since {this_host().why}."
     elif cluster and cluster.mode not in ("", traits.mode):
         yield f"Ranks that begin here have namespaces, and cannot move to most other hosts, which are {cluster.mode}."

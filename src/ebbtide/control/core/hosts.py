@@ -75,7 +75,7 @@ class Hosts:
         if (entry := self._entries.get(name)) is None:
             return HostView(name, "silent", cordon)
         report, traits = entry.report, entry.report.traits
-        obstacle = choice.obstacle(report, self._entries.values())
+        obstacle = choice.obstacle(report)
         return HostView(
             name,
             _state(entry, obstacle),

@@ -127,10 +127,14 @@ def obstacle(job: Job) -> str | None:
         return "it waits, since the records and the checkpoint store are of different times"
     if job.restarts.awaits_code:
         return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
-    if job.restarts.awaits_checkpoint:
-        lack = "it needs its notes of files outside its directory" if job.has_outside_objects else None
+    if job.awaits_outside_objects:
         return (
-            f"it waits for its checkpoint to be copied into the store: {lack or record.last_failure}. "
+            "it waits, since the checkpoint store has been copied, and may yet lack an earlier release's notes of what "
+            f"it changed in files outside its directory. Once the copy is complete, run `ebbtide resume {job.id}`"
+        )
+    if job.restarts.awaits_checkpoint:
+        return (
+            f"it waits for its checkpoint to be copied into the store: {record.last_failure}. "
             f"If that is lost, `ebbtide resume {job.id}` goes on without it"
         )
     if job.work.owes_search:

@@ -35,7 +35,6 @@ class Attempt:
         self.failed: str | None = None  # the job's own error, which ends the job
         self.loss: str | None = None  # as in `peer.Failed`
         self.lacks_upload = False  # likewise
-        self.is_untraced = False  # as in `JobReport`
         self.directive: Directive | None = None
         self.unfetched: list[CheckpointRef] = []  # the manifests that it begins from: the saved one, then a copy's
         self.created_at = self.directive_heard_at = now
