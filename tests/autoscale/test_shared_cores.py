@@ -59,6 +59,27 @@ def test_a_fixed_size_run_on_several_machines_would_wait_for_the_slowest_of_them
     assert solver.run(100).baseline_s == pytest.approx(slowness * solver.fixed_s, rel=0.01)
 
 
+def test_each_machines_probed_speed_is_reported():
+    solver = spread()
+    solver.slow = SLOWNESS
+    assert solver.run(10).probes_s == pytest.approx({name: 1e-4 * factor for name, factor in SLOWNESS.items()})
+
+
+def test_a_sharing_job_moves_only_the_blocks_of_the_workers_that_the_controller_moves():
+    solver = spread(shape=lambda k: np.where((np.arange(96) - k // 4) % 96 < 24, 2.0, 1.0), noise=0.1)
+    solver.model.configure(solver.limits, rebalances=True, shares=True)
+    solver.slow = SLOWNESS
+    for leaver in range(8):
+        solver.run(30)
+        before = solver.owners
+        solver.move_to({task: name for task, name in solver.workers.items() if task != leaver} | {16 + leaver: "m03"})
+        assert np.array_equal(solver.owners, np.where(before == leaver, 16 + leaver, before))
+    assert solver.rebalances == 0
+    solver.model.configure(solver.limits, rebalances=True, shares=False)
+    solver.run(30)
+    assert solver.rebalances
+
+
 def test_a_hot_spot_on_one_machine_is_still_work():
     solver = spread(shape=lambda _: np.where(np.arange(96) < 24, 1.3, 1.0))
     assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s, rel=0.001)

@@ -51,6 +51,7 @@ class Load(Struct, frozen=True):
     worker_bytes: int = 0  # the memory that the largest worker takes; 0 if not known
     probed_machine: str = ""  # that of its first block,
     probe_s: float = 0.0  # and what a fixed computation takes there; 0 if not known
+    probes_s: dict[str, float] = {}  # what a fixed computation takes on each of its machines, where that is known
     memory_bound: bool = False  # its blocks stream through memory, so jobs like it slow each other
     # The job needs its fixed size, with a whole core for each worker, so that the baseline can be measured without
     # neighbours. True for a few samples at most.

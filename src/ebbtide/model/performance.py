@@ -72,9 +72,9 @@ class PerformanceModel:
 
     # What the coordinator tells the model.
 
-    def configure(self, limits: Limits, rebalances: bool) -> None:
-        """Takes the job's limits, and whether its policy lets blocks move to even out the load."""
-        self._repartitioner.set_rebalancing(rebalances)
+    def configure(self, limits: Limits, rebalances: bool, shares: bool = False) -> None:
+        """Takes the job's limits, whether its policy lets blocks move to even out the load, and if it shares cores."""
+        self._repartitioner.configure(rebalances, shares)
         if limits != self._limits:
             self._limits = limits
             self._timer.set_fixed_size(limits.workers)
@@ -220,7 +220,9 @@ class PerformanceModel:
         weights = self._state.weights
         if not self._repartitioner.rebalances or not weights.seen or self._timer.is_fixed_size_map(target):
             return None
-        return weights.denoised(), self._repartitioner.neighbours
+        return np.ones(
+            len(target)
+        ) if self._repartitioner.shares else weights.denoised(), self._repartitioner.neighbours
 
     def load(self) -> Load:
         state, layout, averages, usage = self._state, self._layout, self._averages, self._usage
@@ -260,6 +262,9 @@ class PerformanceModel:
             machines=len(layout.names) if layout else 0,
             probed_machine=(probed := layout.names[layout.hosts[0]] if layout else ""),
             probe_s=state.speeds.core_s(probed),
+            probes_s={
+                name: seconds for name in (layout.names if layout else ()) if (seconds := state.speeds.core_s(name))
+            },
             memory_bound=state.speeds.memory_bound,
             slow_machines=self._timer.machines_worth_leaving,
             calibrating=state.samples < CALIBRATION,

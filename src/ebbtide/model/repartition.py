@@ -35,6 +35,9 @@ class Repartitioner:
         blocks = len(state.weights.mean)
         self.neighbours = Neighbours(blocks)
         self.rebalances = True  # if false, every map divides the blocks evenly, whatever their weights
+        # The kernel evens out a sharing job's ranks within each machine, and the controller evens out the machines by
+        # moving workers. So its workers get equal numbers of blocks.
+        self.shares = False
         self.state_bytes = self.overhead_bytes = 0
         self._block_bytes = np.zeros(blocks)
         self._empty_bytes = np.zeros(blocks)  # the part of those that is not state
@@ -45,8 +48,8 @@ class Repartitioner:
         self._life_s = 0.0  # how long a map has stayed good lately
         self._moved_at_s = 0.0
 
-    def set_rebalancing(self, rebalances: bool) -> None:
-        self.rebalances = rebalances
+    def configure(self, rebalances: bool, shares: bool) -> None:
+        self.rebalances, self.shares = rebalances, shares
 
     def describe(
         self, partners: Mapping[int, Sequence[int]], block_bytes: Mapping[int, int], empty_bytes: int = 0
@@ -75,6 +78,8 @@ class Repartitioner:
         start = even_layout(blocks, len(tasks)) if layout is None else ranks(layout.owners, tasks)
         if not self.rebalances or not self._weights.seen:
             assigned = start if layout is None else _assign_evenly(start, len(tasks))
+        elif self.shares:
+            assigned = partition(np.ones(blocks), np.ones(len(tasks)), start, self.neighbours)
         else:
             assigned = self._assign(layout, start, [workers[task] for task in tasks])
         return np.array(tasks, dtype=np.int32)[assigned]
@@ -87,7 +92,7 @@ class Repartitioner:
 
     def check_balance(self, layout: PartitionMap) -> None:
         """Requests a review if the map has got worse, or if the last review was a while ago."""
-        if not self.rebalances:
+        if not self.rebalances or self.shares:
             return
         loads = np.bincount(layout.ranks, self._weights.mean) * self._state.slowness(layout.names)[layout.task_hosts]
         peak = float(loads.max()) * layout.size / len(layout.ranks)
@@ -105,7 +110,7 @@ class Repartitioner:
 
         `share` is the busiest worker's measured part of the work, and `best_share` is its part under a good map.
         """
-        if not (self.rebalances and self._review_wanted):
+        if not (self.rebalances and self._review_wanted) or self.shares:
             return None
         state, self._review_wanted = self._state, False
         machines = [layout.machines[task] for task in layout.tasks]
