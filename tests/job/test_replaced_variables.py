@@ -31,3 +31,19 @@ def test_a_solvers_variables_are_not_taken_for_the_hosts(tmp_path, monkeypatch):
     variables = environment_of(tmp_path).variables
     monkeypatch.undo()
     assert own.items() <= rank_environment(variables).items() and not hosts.keys() & variables.keys()
+
+
+def test_a_program_asks_for_huge_pages_unless_its_own_tunables_say_otherwise(tmp_path, monkeypatch):
+    def tunables(variables, is_program=True):
+        monkeypatch.setenv("GLIBC_TUNABLES", "glibc.cpu.hwcaps=-FMA")  # the machine's
+        entries = rank_environment(variables, is_program=is_program)["GLIBC_TUNABLES"].split(":")
+        return dict(entry.split("=") for entry in entries)  # as in glibc, the last prevails
+
+    assert tunables({}) == {"glibc.cpu.hwcaps": "-FMA", "glibc.malloc.hugetlb": "1"}
+    assert tunables({}, is_program=False) == {"glibc.cpu.hwcaps": "-FMA"}
+    monkeypatch.setenv("GLIBC_TUNABLES", "glibc.malloc.hugetlb=0:glibc.cpu.hwcaps=-AVX2")
+    inherited = environment_of(tmp_path).variables
+    named = environment_of(tmp_path, GLIBC_TUNABLES="glibc.malloc.hugetlb=0").variables
+    assert tunables(inherited) == tunables(named) == {"glibc.cpu.hwcaps": "-FMA", "glibc.malloc.hugetlb": "0"}
+    with pytest.raises(ConfigError, match="the cluster sets GLIBC_TUNABLES itself"):
+        environment_of(tmp_path, GLIBC_TUNABLES="glibc.cpu.hwcaps=-AVX2")

@@ -5,7 +5,7 @@ The libraries read them once, as they load. So this module imports nothing but t
 
 from collections.abc import Mapping
 
-_TUNABLES = "GLIBC_TUNABLES"
+TUNABLES = "GLIBC_TUNABLES"
 _CPU_TUNABLE = "glibc.cpu."  # only these entries of the variable choose kernels; the others are the host's own affair
 
 KERNEL_VARIABLES = (
@@ -16,14 +16,14 @@ KERNEL_VARIABLES = (
     "MKL_CBWR",
     "MKL_ENABLE_INSTRUCTIONS",
     "BLIS_ARCH_TYPE",
-    _TUNABLES,
+    TUNABLES,
 )
 
 
 def forced_kernels(environment: Mapping[str, str]) -> dict[str, str]:
     """The part of an environment that chooses kernels. It is empty if the libraries choose by the processor alone."""
     forced = {name: environment.get(name, "") for name in KERNEL_VARIABLES}
-    forced[_TUNABLES] = ":".join(entry for entry in _tunables(environment) if entry.startswith(_CPU_TUNABLE))
+    forced[TUNABLES] = ":".join(entry for entry in _tunables(environment) if entry.startswith(_CPU_TUNABLE))
     return {name: value for name, value in forced.items() if value}
 
 
@@ -31,11 +31,15 @@ def with_kernels(environment: Mapping[str, str], kernels: Mapping[str, str]) -> 
     """A copy of a host's environment that forces exactly `kernels`, whatever the host itself was forcing."""
     kernels = forced_kernels(kernels)
     pinned = {name: value for name, value in environment.items() if name not in KERNEL_VARIABLES} | kernels
-    kept = [entry for entry in _tunables(environment) if not entry.startswith(_CPU_TUNABLE)]
-    if tunables := ":".join([*kept, *_tunables(kernels)]):
-        pinned[_TUNABLES] = tunables
+    if tunables := ":".join([*other_tunables(environment), *_tunables(kernels)]):
+        pinned[TUNABLES] = tunables
     return pinned
 
 
+def other_tunables(environment: Mapping[str, str]) -> list[str]:
+    """The entries of `TUNABLES` that choose no kernel, such as those for `malloc`."""
+    return [entry for entry in _tunables(environment) if not entry.startswith(_CPU_TUNABLE)]
+
+
 def _tunables(environment: Mapping[str, str]) -> list[str]:
-    return [entry for entry in environment.get(_TUNABLES, "").split(":") if entry]
+    return [entry for entry in environment.get(TUNABLES, "").split(":") if entry]
