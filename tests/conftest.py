@@ -125,6 +125,7 @@ def quick_cluster(folder: Path, **settings: Any) -> "Cluster":
     from ebbtide.cluster import ClusterConfig, up
 
     cloud = {"slots_per_machine": 4, "boot_s": [0.1, 0.3], **settings.pop("cloud", {})}
+    settings["tuning"] = {"save_share": 0.008 * settings.get("speed", 1), **settings.get("tuning", {})}  # saves soon
     table = {"directory": str(folder / "cluster"), "history": str(folder / "history"), "cloud": cloud, **settings}
     return up(from_table(table, ClusterConfig))
 

@@ -13,7 +13,7 @@ from ebbtide.client import Client
 from ebbtide.client.access import read_access
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, attach, up
 from ebbtide.cluster.services import SETTINGS
-from ebbtide.control.settings import StoredSettings
+from ebbtide.control.settings import StoredSettings, Tuning
 from ebbtide.fabric.library import library_folder
 from ebbtide.lab.audit import Verdict
 from ebbtide.store.backends import open_blobs
@@ -45,6 +45,7 @@ def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = 
         history=str(directory / "history"),
         replicated=replicated,
         speed=5.0,
+        tuning=Tuning(save_share=0.04),
         cloud=CloudConfig(slots_per_machine=SLOTS, quota=32, boot_s=(1.0, 10.0), seed=seed),
     )
     return up_on_several_addresses(config) if large else up(config)

@@ -5,6 +5,7 @@ import pytest
 
 from ebbtide.launcher import interface as ranks
 from ebbtide.model.performance import PerformanceModel
+from ebbtide.protocol import peer
 from ebbtide.runtime.coordinator import checkpointer
 from tests.runtime.stage import Stage, six_ranks
 from tests.sim.model_ranks import ModelRanks
@@ -66,6 +67,15 @@ def test_checkpoints_are_spaced_by_the_cpu_that_they_take(monkeypatch):
     assert stage.run(until=lambda: len(stage.saves) == 2)
     first, second = (note["t"] for note in stage.notes("copied") if note["seat"] == 2)
     assert second - first == pytest.approx(0.115 / checkpointer.COPY_SHARE, abs=1)
+
+
+@pytest.mark.parametrize("speed", [1, 8])
+@pytest.mark.parametrize(("cpu_s", "gap_s"), [(0.04, 20), (0.2, 30)])
+def test_a_faster_clock_brings_no_more_saves_of_whole_ranks(speed, cpu_s, gap_s):
+    saves = checkpointer.Checkpointer(1, speed)
+    saves.begin_ending(0.0, 5, [1], b"", final=False)
+    saves.add(1, peer.Part(5, [], [], cpu_s, (), state_share=0.0))
+    assert saves._save.paid_off_s == pytest.approx(gap_s)
 
 
 @pytest.mark.parametrize("large", [False, True])

@@ -49,6 +49,7 @@ class World:
         self.marks = Counter()
         self.noise = 0.0  # the share of control messages that are lost, late or repeated
         pool = PoolSettings(slots, quota, boot_s=BOOT_S[1] + 2)
+        tuning.setdefault("save_share", 0.008 * speed)  # model ranks' work is sped up too
         self.setup = Setup(
             lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, Tuning(**tuning), speed
         )

@@ -72,8 +72,8 @@ class Plan(Struct, frozen=True):
     def cluster(self, folder: Path) -> ClusterConfig:
         """The cloud has only as many machines as the fixed sizes fill, so they never use more cores than were given."""
         cloud = CloudConfig(slots_per_machine=self.slots_per_machine, capacity=[(0, self.machines)])
-        # A save takes real time. At the shortened interval, saving would use up all the slack of the jobs.
-        tuning = Tuning(save_every_s=Tuning().save_every_s * SPEED)
+        # Saves come every 10 real seconds, so that the machine which is lost takes little work with it.
+        tuning = Tuning(save_every_s=Tuning().save_every_s * SPEED, save_share=0.05)
         return ClusterConfig(str(folder), speed=SPEED, cloud=cloud, tuning=tuning)
 
     def introduction(self) -> str:

@@ -22,6 +22,7 @@ from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.messages import Statement, Terms
 from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster import CloudConfig, Cluster, ClusterConfig, up
+from ebbtide.control.settings import Tuning
 from ebbtide.job.values import dumps
 from ebbtide.lab.audit import audit
 from ebbtide.lab.replay import figures
@@ -36,6 +37,7 @@ from ebbtide.lab.workload.format import RANKS_PER_WORKER, Job, Workload
 from ebbtide.lab.workload.report import JobOutcome, WorkloadReport
 
 MAX_SPEED = 1000.0
+SLEEPERS_SAVE_SHARE = 0.008  # of a core, on the replay's clock, by which the work that a save protects is sped up too
 SETTLE_S = 120.0  # after the last job, for the machines to go
 QUIET_S = 10.0  # with no machine held, which ends that wait early
 PROGRESS_S = 0.25  # real
@@ -114,6 +116,7 @@ def _config(workload: Workload, speed: float, real: bool, directory: Path | None
         history=str(directory / "history"),
         replicated=replicated,
         speed=speed,
+        tuning=Tuning() if real else Tuning(save_share=SLEEPERS_SAVE_SHARE * speed),
         cloud=CloudConfig(
             slots_per_machine=cloud.slots_per_machine, quota=cloud.quota, boot_s=cloud.boot_s, own_cores=real
         ),
