@@ -31,10 +31,18 @@ class ReportKind(IntEnum):
     LEFT = 4
 
 
+class Company(IntEnum):
+    """Who else wants a rank's core. The libraries of earlier releases take `JOBS` for `RANKS`."""
+
+    NONE = 0
+    RANKS = 1  # of its own job
+    JOBS = 2
+
+
 COUNTERS = struct.Struct("=13q")
 _COUNTS = 7  # the counters after these are nanoseconds
 
-# version, kind, serial, rank, ranks, generation, spin_us, crowded, key, counters
+# version, kind, serial, rank, ranks, generation, spin_us, company, key, counters
 ORDER = struct.Struct(f"=8I32s{COUNTERS.size}s")
 # version, kind, three details, counters
 REPORT = struct.Struct(f"=2I3q{COUNTERS.size}s")

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from ebbtide.fabric import formats
 from ebbtide.fabric.events import Broken, Counters, Detached, Event, Fence, Joined, Left, LinkFault, Unsupported
-from ebbtide.fabric.formats import OrderKind, ReportKind
+from ebbtide.fabric.formats import Company, OrderKind, ReportKind
 from ebbtide.fabric.placement import CREDENTIALS, Segment
 from ebbtide.fabric.pmi import Pmi
 
@@ -26,8 +26,9 @@ _FAULTS = {
 class Waiting(Struct, frozen=True):
     """How a rank waits for a message: it polls for `spin_s`, and then sleeps."""
 
-    spin_s: float = 0.02  # right for a core that the job has to itself; about 200 us suits a core that is lent
+    spin_s: float = 0.02  # right for a core that the job has to itself; about 0.1 ms suits a shared core
     crowded: bool = False  # other ranks share its core, so it yields between polls
+    shared: bool = False  # other jobs could use the core, so it polls only where that has paid; implies `crowded`
 
 
 class _Saved(Struct):
@@ -218,7 +219,8 @@ class Port:
         if not state.is_joined:
             return  # the welcome will carry the settings
         identity = formats.VERSION, kind, self._serial, self.rank, self._ranks, state.generation
-        waiting = round(self._waiting.spin_s * 1e6), self._waiting.crowded
+        company = Company.JOBS if self._waiting.shared else Company.RANKS if self._waiting.crowded else Company.NONE
+        waiting = round(self._waiting.spin_s * 1e6), company
         order = formats.ORDER.pack(*identity, *waiting, key, formats.pack_counters(state.counters))
         socket.send_fds(self._control, [order], descriptors)
 
