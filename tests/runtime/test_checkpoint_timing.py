@@ -63,10 +63,10 @@ def test_a_job_that_fails_in_mid_copy_says_why_and_saves_nothing_of_it():
 def test_checkpoints_are_spaced_by_the_cpu_that_they_take(monkeypatch):
     monkeypatch.setattr(checkpointer, "INLINE_BYTES", 0)
     stage = Stage(Ring(6, 1000), 2)
-    stage.tasks[2].copy_cpu_s = 0.115
+    stage.tasks[2].copy_cpu_s = 0.2
     assert stage.run(until=lambda: len(stage.saves) == 2)
     first, second = (note["t"] for note in stage.notes("copied") if note["seat"] == 2)
-    assert second - first == pytest.approx(0.115 / checkpointer.COPY_SHARE, abs=1)
+    assert second - first == pytest.approx(0.2 / checkpointer.COPY_SHARE, abs=1)
 
 
 @pytest.mark.parametrize("speed", [1, 8])
