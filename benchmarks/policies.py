@@ -1,15 +1,26 @@
-"""Measures the policies in virtual time, and scores them with yardstick.py.
+"""Measures the policies in virtual time. These parts are in scenarios.py, and run on uneven machines:
+
+    small      8 jobs of all kinds whose loads swing, for 20 minutes: the bill, late jobs, handoffs and the pool
+    full       400 such jobs on about 1,000 machines, for an hour
+    thrash     noise alone, at 12 jobs and at 400: the pool must not reverse
+    stampede   all loads rise at once, at 12 jobs and at 400: at most 5 handoffs a job, and none starved
+    late       one late job among 400: the pool must not grow as a whole
+    slow       a slow machine, at 12 jobs and at 400: it must be the first to go
+
+These run on even machines, and are scored with yardstick.py:
 
     table      `adaptive` on the sample workloads, against its targets
     split      how the saving divides between sharing machines, rebalancing, resizing and lending
     rivals     the other policies on `swings`: at their defaults, and at the best settings of a grid search
     generated  `adaptive` on generated workloads with fresh seeds, against its targets
     hopeless   `drought` with and without a job that cannot be on time
-    noisy      `adaptive` on `fleet`, with fresh seeds and the overheads of crowded hosts
 
-It exits with 1 if `adaptive` misses a target, or breaks a promise in any part but the last.
+It exits with 1 if `adaptive` misses a target, or breaks a promise.
 """
 
+import argparse
+import dataclasses
+import functools
 import itertools
 import os
 import random
@@ -18,9 +29,8 @@ from concurrent.futures import Future, ProcessPoolExecutor
 
 import msgspec
 
-from benchmarks import yardstick
+from benchmarks import scenarios, yardstick
 from benchmarks.common import ROOT, add_parts, make_parser
-from ebbtide.lab.simulate.job import Charges
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Workload, load
 from ebbtide.lab.workload.generate import FAMILIES, generate
@@ -42,20 +52,14 @@ RIVALS = [
     ("hpa", {"target": 0.5, "tolerance": 0.3}),
 ]
 STEPS = [("fixed", {}), ("balanced", {}), ("adaptive", {"lend": 0}), ("adaptive", {})]  # each adds a way to save
-# Fitted to the run on 984 one-core hosts: overhead of 2.3% at the median and 11% at p99, pauses of 70 ms and 0.9 s.
-NOISY = Charges(
-    iteration_s=0.0035,
-    worker_s=0.00011,
-    block_s=0.00013,
-    exchange_s=0.00006,
-    pause_s=0.035,
-    save_every_s=40,
-    machine_sigma=0.8,
-    iteration_sigma=0.5,
-    pause_sigma=0.8,
-)
-NOISY_RUNS = 4
-PROCESSES_A_RUN = 3
+SCENARIOS = {  # each with its numbers of jobs
+    "small": (functools.partial(scenarios.swinging, length_s=1200), [8]),
+    "full": (functools.partial(scenarios.swinging, length_s=3600), [400]),
+    "thrash": (scenarios.thrash, [12, 400]),
+    "stampede": (scenarios.stampede, [12, 400]),
+    "late": (scenarios.one_late, [400]),
+    "slow": (scenarios.slow_machine, [12, 400]),
+}
 Options = dict[str, float]
 
 
@@ -63,22 +67,22 @@ def plain(value: object) -> dict:
     return msgspec.json.decode(msgspec.json.encode(value))
 
 
-def run_fleet(workload: Workload, policy: str, options: Options, charges: Charges | None) -> dict:
-    return plain(simulate(workload, policy, options, processes=PROCESSES_A_RUN, charges=charges))
+def run_fleet(workload: Workload, policy: str, options: Options) -> dict:
+    return plain(simulate(workload, policy, options))
 
 
 class Bench:
     """Starts each run once, however often it is asked for, and scores it when it is needed."""
 
-    def __init__(self, pool: ProcessPoolExecutor, charges: Charges | None = None) -> None:
-        self.pool, self._charges = pool, charges
+    def __init__(self, pool: ProcessPoolExecutor) -> None:
+        self.pool = pool
         self._runs: dict[str, Future] = {}
         self._references: dict[str, list[Future]] = {}
 
     def start(self, workload: Workload, policy: str = "adaptive", options: Options | None = None) -> Future:
         key = f"{workload.name} {policy} {options or {}}"
         if key not in self._runs:
-            self._runs[key] = self.pool.submit(run_fleet, workload, policy, options or {}, self._charges)
+            self._runs[key] = self.pool.submit(run_fleet, workload, policy, options or {})
         if workload.name not in self._references:
             jobs = [plain(job) for job in workload.jobs]
             self._references[workload.name] = [self.pool.submit(yardstick.reference, j, workload.seed) for j in jobs]
@@ -157,34 +161,55 @@ def hopeless(bench: Bench, drought: Workload) -> list[str]:
     return ["a hopeless job makes others late"] * bool(late)
 
 
-def noisy(bench: Bench, fleet: Workload, first_seed: int) -> None:
-    seeds = range(first_seed, first_seed + NOISY_RUNS)
-    workloads = [msgspec.structs.replace(fleet, name=f"fleet-{seed}", seed=seed) for seed in seeds]
-    for workload in workloads:
-        bench.start(workload)
-    heading("`adaptive` on noisy hosts", "workload and seed")
-    for workload in workloads:
-        row(workload.name, bench.score(workload))
+def print_decision(now: float, subject: str, text: str) -> None:
+    print(f"{now:.0f} s {subject}: {text}")
+
+
+def run_scenarios(pool: ProcessPoolExecutor, args: argparse.Namespace) -> list[str]:
+    charges = dataclasses.replace(scenarios.CHARGES, speed_spread=args.spread, baseline_error=args.baseline_error)
+    common = args.seed, tuple(args.kinds), args.cores, args.policy, charges, print_decision if args.trace else None
+    runs = {
+        f"{part}, {jobs} jobs": pool.submit(SCENARIOS[part][0], scenarios.Setting(jobs, *common))
+        for part in args.parts
+        if part in SCENARIOS
+        for jobs in ([args.jobs] if args.jobs else SCENARIOS[part][1])
+    }
+    misses = []
+    for title, run in runs.items():
+        outcome = run.result()
+        lines = (f"- {name}: {figure}" for name, figure in outcome.figures.items())
+        print(f"\n## {title}, seed {args.seed}\n", *lines, sep="\n", flush=True)
+        misses += [f"{title}: {miss}" for miss in outcome.misses]
+    return misses
 
 
 def main() -> None:
     parser = make_parser("policies", __doc__)
-    add_parts(parser, ["table", "split", "rivals", "generated", "hopeless", "noisy"])
+    add_parts(parser, [*SCENARIOS, "table", "split", "rivals", "generated", "hopeless"])
     parser.add_argument("--processes", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="of the generated workloads")
-    parser.add_argument("--jobs", type=int, default=100, help="in each generated workload")
+    parser.add_argument(
+        "--seed", type=int, default=random.randrange(10**6), help="of scenarios and generated workloads"
+    )
+    parser.add_argument("--jobs", type=int, help="in each scenario, and each generated workload")
+    group = parser.add_argument_group("scenarios")
+    group.add_argument("--kinds", nargs="+", choices=list(scenarios.KINDS), default=scenarios.MIX, help="taken in turn")
+    group.add_argument("--cores", type=int, default=0, help="of a machine")
+    group.add_argument("--spread", type=float, default=scenarios.CHARGES.speed_spread, help="of the machines' speeds")
+    group.add_argument("--baseline-error", type=float, default=0.0, help="the deviation of the jobs' estimates")
+    group.add_argument("--policy", default="adaptive")
+    group.add_argument("--trace", action="store_true", help="print each decision")
     args = parser.parse_args()
     parts = args.parts
     samples = {name: load(WORKLOADS / f"{name}.json") for name in SAMPLES}
-    fresh = {family: generate(family, args.seed, args.jobs) for family in FAMILIES if "generated" in parts}
+    fresh = {family: generate(family, args.seed, args.jobs or 100) for family in FAMILIES if "generated" in parts}
     wanted = {
         "table": [(workload, "adaptive", {}) for workload in samples.values()],
         "split": [(workload, *step) for workload in samples.values() for step in STEPS],
         "rivals": [(samples["swings"], *rival) for rival in RIVALS],
         "generated": [(workload, "adaptive", {}) for workload in fresh.values()],
     }
-    with ProcessPoolExecutor(max(args.processes // PROCESSES_A_RUN, 1)) as pool:
-        bench, misses = Bench(pool), []
+    with ProcessPoolExecutor(args.processes) as pool:
+        bench, misses = Bench(pool), run_scenarios(pool, args)
         for run in itertools.chain.from_iterable(wanted.get(part, []) for part in parts):
             bench.start(*run)
         if "table" in parts:
@@ -197,8 +222,6 @@ def main() -> None:
             split(bench, samples)
         if "rivals" in parts:
             rivals(bench, samples["swings"])
-        if "noisy" in parts:
-            noisy(Bench(pool, NOISY), samples["fleet"], args.seed)
     sys.exit("\n".join(f"missed: {miss}" for miss in misses) or None)
 
 

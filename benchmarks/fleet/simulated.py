@@ -9,7 +9,8 @@ from scipy.optimize import minimize_scalar
 
 from benchmarks.fleet.jobs import JOBS, WORKERS, FleetJob
 from benchmarks.fleet.references import MpiRun
-from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.charges import Charges
+from ebbtide.lab.simulate.ranks import Ranks
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import Cloud, Hot, Job, Noise, Workload
@@ -19,9 +20,12 @@ CORE_NOISE = 0.15  # of a block's time, in a job whose other waits are put down 
 
 
 def _fixed_size_s(job: Job) -> float:
-    costs = Costs(job, seed=0)
-    slowest = (costs.blocks(k).reshape(WORKERS, -1).sum(axis=1).max() for k in range(job.iterations))
-    return float(sum(slowest)) + job.iterations * job.serial_s
+    """On average over the blocks' noise, and over a dozen places of the hot spot."""
+    ranks, shares = Ranks(job, seed=0), []
+    for iteration in np.linspace(0, job.iterations, 12, endpoint=False):
+        ranks.move_hot_spot(int(iteration))
+        shares.append(ranks.fixed_share)
+    return float(Costs(job, seed=0).work_s.sum()) * statistics.mean(shares) + job.iterations * job.serial_s
 
 
 def fit(job: FleetJob, minutes: int, runs: list[MpiRun]) -> Job:
@@ -62,6 +66,6 @@ def simulate_fleet(
         for name, length in minutes.items()
     ]
     steps = round(statistics.mean(job.steps for job in JOBS.values() if job.talks_at_each_step))
-    charges = Charges(exchanges={"stencil": steps, "relaxation": 2}, round_trip_s=round_trip_s, is_uneven=True)
+    charges = Charges(exchanges={"stencil": steps, "relaxation": 2}, round_trip_s=round_trip_s)
     workload = Workload("fleet", seed, Cloud(WORKERS, (30, 90), [(0, 16)]), jobs)
-    return simulate(workload, policy, processes=1, charges=charges, trace=trace)
+    return simulate(workload, policy, charges=charges, trace=trace)

@@ -10,7 +10,7 @@ import numpy as np
 from ebbtide.autoscale.policy import Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
-from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.charges import Charges
 from ebbtide.model.performance import PerformanceModel, Usage
 
 BOOT_S = 90.0

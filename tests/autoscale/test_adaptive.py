@@ -38,7 +38,7 @@ def stretches(workload, report):
 
 
 def run(workload, policy="adaptive", **options):
-    report = simulate(workload, policy, options, processes=1)
+    report = simulate(workload, policy, options)
     assert max(stretches(workload, report).values()) <= 1.10
     return report
 
@@ -48,7 +48,6 @@ def test_jobs_that_wait_cost_less_if_they_lend_their_cores_and_lending_can_be_tu
     lending, whole, fixed = run(workload), run(workload, lend=0), run(workload, "fixed")
     assert lending.machine_minutes < 0.85 * fixed.machine_minutes
     assert lending.machine_minutes < whole.machine_minutes
-    assert lending.details["claim_changes"] > 0 == whole.details["claim_changes"] == fixed.details["claim_changes"]
 
 
 @pytest.mark.parametrize("most", [16, 48])
@@ -71,7 +70,7 @@ def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_
     jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(4))]
     dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
     run(plenty)
-    pressed, served = (stretches(one, simulate(one, processes=1, charges=charges)) for one in (dry, plenty))
+    pressed, served = (stretches(one, simulate(one, charges=charges)) for one in (dry, plenty))
     assert max(served.values()) <= 1.10
     assert pressed.pop("first") > 1.10
     # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.

@@ -42,11 +42,6 @@ def test_simulate_compares_policies_and_compare_reads_its_reports(ebbtide, tmp_p
     assert "is not a report" in ebbtide("compare", "small.json", "small.json", status=2).stderr
 
 
-def test_simulate_says_that_it_needs_a_compiler(ebbtide, tmp_path, monkeypatch):
-    monkeypatch.setenv("PATH", str(tmp_path))
-    assert "Error: the simulator needs a C compiler" in ebbtide("simulate", "small.json", status=1).stderr
-
-
 def test_a_bad_policy_is_found_before_anything_runs(ebbtide):
     assert "unknown policy 'clever'" in ebbtide("replay", "small.json", "--policy", "clever", status=2).stderr
 

@@ -6,7 +6,7 @@ import math
 import pytest
 
 from ebbtide.cli.demo.plan import PERIODS, SPEED, make_plan
-from ebbtide.lab.simulate.job import Charges
+from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Job, Workload
 
@@ -24,5 +24,5 @@ def test_a_four_core_demo_both_grows_and_shrinks_within_its_own_run(dearer):
     swells = [(n, size * STEP_S * (0.02 + 0.98 * math.sin(math.pi * n / period) ** 2)) for n in range(0, ITERATIONS, 5)]
     job = Job("demo", "sweep", 0, size, 1, size, ITERATIONS, size, 1024, swells, STEP_S / 2)
     workload = Workload("demo", 1, Cloud(plan.slots_per_machine, (60, 60), [(0, plan.machines)]), [job], [])
-    started = simulate(workload, processes=1, charges=charges).details["workers_started"]
+    started = simulate(workload, charges=charges).details["workers_started"]
     assert started > size, "the job never shrank and grew again"

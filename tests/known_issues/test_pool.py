@@ -48,7 +48,7 @@ def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_fi
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)
 def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloaded_host():
     """journal/simulating-shared-cores.md has the replay."""
-    report = simulate(load(Path(__file__).parents[2] / "workloads/desk.json"), processes=1)
+    report = simulate(load(Path(__file__).parents[2] / "workloads/desk.json"))
     assert report.machine_minutes == pytest.approx(352, rel=0.03)
 
 

@@ -8,13 +8,11 @@ import numpy as np
 import pytest
 
 from benchmarks import yardstick
-from ebbtide.autoscale.registry import make_policy
-from ebbtide.lab.simulate.job import Charges, VirtualJob
+from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Fault, Job, Workload, load
 from ebbtide.lab.workload.report import WorkloadReport
 from tests.autoscale.rig import LIGHT_RANKS
-from tests.simulate.alone import Alone
 
 WORKLOADS = Path(__file__).parents[2] / "workloads"
 
@@ -39,27 +37,21 @@ def steady(*faults: Fault, submit_s: float = 0, capacity: list[tuple[float, int]
 def test_a_fixed_run_takes_its_stated_time_and_pays_started_minutes() -> None:
     report = simulate(steady(submit_s=1e6), "fixed", charges=LIGHT_RANKS)
     (job,) = report.jobs
-    assert job.started_s == 1e6 + 40 + 1  # a grant reaches the workers in the next second
+    assert job.started_s == 1e6 + 40
     assert job.finished_s == pytest.approx(1e6 + 340, abs=3)
     assert (report.machine_minutes, report.machines_left, job.resizes) == (12, 0, [])
     assert sum(report.details["minutes"].values()) == pytest.approx(12, abs=0.05)
 
 
-def test_starting_and_saving_ranks_costs_a_fixed_run_a_few_percent() -> None:
+def test_starting_and_saving_ranks_costs_a_fixed_run_a_little() -> None:
     light, usual = (simulate(steady(), "fixed", charges=charges).jobs[0] for charges in (LIGHT_RANKS, None))
-    assert 0.005 * 300 < usual.finished_s - light.finished_s < 0.03 * 300
+    assert 0.002 * 300 < usual.finished_s - light.finished_s < 0.03 * 300
 
 
-def test_rough_hosts_cost_time_and_the_same_on_any_number_of_processes() -> None:
-    workload = load(WORKLOADS / "desk.json")
-    rough = Charges(machine_sigma=0.8, iteration_sigma=0.5, pause_sigma=0.8)
-    calm, alone, dealt = (
-        simulate(workload, "balanced", charges=c, processes=n) for c, n in ((None, 1), (rough, 1), (rough, 2))
-    )
-    assert alone == dealt
-    assert sum(job.finished_s or 0 for job in alone.jobs) > sum(job.finished_s or 0 for job in calm.jobs) + 10
-    pauses_s = [resize.pause_s for job in alone.jobs for resize in job.resizes]
-    assert max(pauses_s) > 5 * min(pauses_s)
+def test_on_uneven_machines_a_job_is_judged_by_the_slowest_of_its_own() -> None:
+    (job,) = simulate(steady(), "fixed", charges=Charges(speed_spread=1.0)).jobs
+    assert abs(job.details["fixed_s"] - 300) > 10
+    assert 1 < (job.finished_s - job.started_s) / job.details["fixed_s"] < 1.03
 
 
 @pytest.mark.parametrize(
@@ -99,10 +91,10 @@ def test_a_job_that_can_never_get_machines_is_reported_unfinished() -> None:
     assert (report.jobs[0].started_s, report.machine_minutes) == (None, 0)
 
 
-def test_the_report_does_not_depend_on_the_number_of_processes() -> None:
+def test_a_run_with_faults_repeats_exactly() -> None:
     workload = load(WORKLOADS / "desk-faults.json")
-    report = simulate(workload, processes=1)
-    assert simulate(workload, processes=3) == report
+    report = simulate(workload)
+    assert simulate(workload) == report
     assert score(workload, report)["broken"] == {}
 
 
@@ -116,15 +108,3 @@ def test_adaptive_costs_less_than_fixed_on_the_desk_with_nothing_broken() -> Non
 def test_a_bad_policy_is_refused_before_anything_runs() -> None:
     with pytest.raises(ValueError, match="unknown policy 'best'"):
         simulate(steady(), "best")
-
-
-def test_a_change_comes_two_iterations_after_its_grant_and_settles_when_they_have_run() -> None:
-    job = VirtualJob(steady().jobs[0], 1, make_policy("balanced", {}))
-    alone = Alone(job, cores=16)
-    alone.assign(dict.fromkeys(range(16), "a"))
-    alone.run(10.5)
-    alone.assign(dict.fromkeys(range(8), "b"), new_coordinator=True)
-    while job.changing:
-        alone.step()
-    assert [(resize.iteration, resize.to_workers) for resize in job.resizes] == [(12, 8)]
-    assert job.iteration == 14

@@ -128,11 +128,16 @@ def _show(workload: workloads.Workload, found: Sequence[WorkloadReport], page: P
 
 @click.command()
 @_run_options
-@click.option("--processes", type=click.IntRange(min=1), help="How many to use. The report does not depend on it.")
+@click.option(
+    "--speed-spread",
+    type=Number(min=0, max=10),
+    default=0,
+    help="Make the machines uneven: with 0.3, the fastest is up to 30% faster than the slowest.",
+)
 @click.option("--trace", is_flag=True, help="Print each decision and its reason.")
-def simulate(policy_options: dict[str, float], processes: int | None, trace: bool, **common: Any) -> None:
+def simulate(policy_options: dict[str, float], speed_spread: float, trace: bool, **common: Any) -> None:
     """Run a workload in virtual time, through the real policies."""
-    from ebbtide.lab.simulate.cores import NoCompilerError
+    from ebbtide.lab.simulate.charges import Charges
     from ebbtide.lab.simulate.run import simulate as run_simulation
 
     def run(workload: workloads.Workload, policy: str, bar: Bar) -> WorkloadReport:
@@ -143,14 +148,12 @@ def simulate(policy_options: dict[str, float], processes: int | None, trace: boo
             jobs = len(workload.jobs)
             bar.show(f"at {output.duration(now_s)}: {finished}/{jobs} jobs done", finished / jobs)
 
+        charges = Charges(speed_spread=speed_spread)
         return run_simulation(
-            workload, policy, policy_options, processes=processes, trace=tell if trace else None, on_progress=show
+            workload, policy, policy_options, charges=charges, trace=tell if trace else None, on_progress=show
         )
 
-    try:
-        _run_all(run, options=policy_options, **common)
-    except NoCompilerError as error:
-        raise click.ClickException(f"{error}. Install gcc or clang; `ebbtide replay` needs neither.") from None
+    _run_all(run, options=policy_options, **common)
 
 
 @click.command()

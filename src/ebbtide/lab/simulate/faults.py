@@ -48,7 +48,7 @@ class Faults:
             if run.stage is Stage.RUNNING and run.broken_until is None and run.recommendation is not None
         ]
         if fault.during:
-            runs = [run for run in runs if run.changing]
+            runs = [run for run in runs if run.job.changing]
             if not runs:
                 return 0
         match fault.what:
@@ -90,5 +90,5 @@ class Faults:
                 elif killed or fault.for_s > patience_s:
                     world.fail_attempt(run, patience_s)
                 else:
-                    world.cores.stall(run.index, fault.for_s)
+                    run.job.stall(fault.for_s)
         return len(victims)

@@ -1,28 +1,24 @@
-"""One job in virtual time, around the real performance model and a real policy.
+"""One job in virtual time. It stands in for the coordinator, the workers and the performance model.
 
-It stands in for the coordinator and the workers. It schedules iterations a little ahead, with block timings from the
-workload, and with communication, moves, checkpoints and restores charged at a price list. `Cores` runs them, and the
-job is then told how long each took. It knows nothing of other jobs or of where machines come from.
+Each second it tells `Machines` what it needs, and then runs at the pace that it is given. Starts, handoffs and saves
+are pauses, charged at a price list. It knows its true fixed-size time, and reports that with the error in `Charges`.
 """
 
 import copy
+import math
 import random
-from collections import deque
 from collections.abc import Mapping
-from dataclasses import dataclass, field
-from typing import NamedTuple
+from dataclasses import dataclass
 
 import numpy as np
-from numpy.typing import NDArray
 
-from ebbtide.autoscale.policy import Policy, Recommendation, Situation
-from ebbtide.lab.simulate.cores import HEADER, WORKER
+from ebbtide.lab.simulate.charges import Charges
+from ebbtide.lab.simulate.machines import Layout, Machines, Need, Pace
+from ebbtide.lab.simulate.ranks import Numbers, Ranks
 from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import Job
-from ebbtide.lab.workload.report import Resize
-from ebbtide.lab.workload.synthetic import EXCHANGES, ROWS, partners_of
-from ebbtide.model.performance import PerformanceModel, Usage
-from ebbtide.protocol.control import SAVE_EVERY_S
+from ebbtide.lab.workload.report import JobOutcome, Resize
+from ebbtide.model.load import Curve, Load
 from ebbtide.runtime.coordinator.checkpointer import (
     COPY_SHARE,
     IMAGES_SHARE,
@@ -31,239 +27,245 @@ from ebbtide.runtime.coordinator.checkpointer import (
     WANTED_SHARE,
 )
 
-LEAD_S = 2.0  # of iterations are scheduled beyond the one under way, so that `Cores` never waits for the next
-SLOT_MEMORY_BYTES = 2 << 30
-LINK_BYTES_PER_S = 10e9 / 8
+CALIBRATION = 8  # iterations
+NOTICE = 2  # iterations end between a grant and its handoff
+REVIEW_S = 20.0  # the coordinator looks for a better map this long after a change, and this often if a hot spot drifts
+WORTH_REBALANCING = 1.05  # the present map's time, over a better one's
+WORTH_LEAVING = 1.5  # a machine's slowness
+PROBE_S = 1e-4  # at a speed of 1
 
 
-@dataclass(frozen=True)
-class Charges:
-    """What the live runtime costs a job. See journal/measurements.md and journal/fleet-of-processes.md."""
+@dataclass(slots=True)
+class Totals:
+    """Over the whole iterations so far. A rollback takes them back to the last save's."""
 
-    iteration_s: float = 0.0031  # of each worker's core in an iteration, with the next two
-    block_s: float = 0.00012  # for each of its ranks
-    exchange_s: float = 0.00005  # for each exchange of each of those ranks
-    worker_s: float = 0.0001  # of an iteration's latency, for each worker
-    exchanges: Mapping[str, int] = field(default_factory=EXCHANGES.copy)  # in an iteration, by the kind of job
-    round_trip_s: float = 0.0001  # between machines. A job that is on several loses half of it at each wait.
-    is_uneven: bool = False  # policies are told that the machines differ in speed, though they run alike
-    rank_bytes: int = 13 << 20  # of each rank's image, beside its state
-    start_s: float = 0.4  # from the grant to the first iteration, plus the next for each of a worker's ranks
-    start_rank_s: float = 0.06
-    pause_s: float = 0.03  # of a change, plus the next two for the ranks of the worker that sends or receives most
-    move_rank_s: float = 0.04
-    move_bytes_per_s: float = 1e9
-    checkpoint_s: float = 0.02  # plus the next for each of a worker's ranks, and their state at the rate after that
-    copy_rank_s: float = 0.015
-    copy_bytes_per_s: float = 2e9
-    restore_bytes_per_s: float = 5e8  # of a worker's images, which a start after a crash takes besides
-    store_bytes_per_s: float = 3e8  # at which a job's state is saved
-    save_every_s: float = SAVE_EVERY_S
-    # On rough hosts the overheads and pauses above are medians, and these are the deviations of their logarithms.
-    machine_sigma: float = 0.0  # for life: a job feels its worst machine
-    iteration_sigma: float = 0.0
-    pause_sigma: float = 0.0
-
-
-class Placed:
-    """A partition map, with all that follows from it worked out once."""
-
-    def __init__(
-        self, job: "VirtualJob", tasks: Mapping[int, str], numbers: Mapping[str, int], owners: NDArray[np.int32]
-    ):
-        """`numbers` are those by which `Cores` knows the machines."""
-        charges, spec, order = job.charges, job.job, np.array(sorted(tasks, key=lambda task: (tasks[task], task)))
-        self.tasks, self.numbers, self.owners = dict(tasks), numbers, owners
-        self.machines = [tasks[task] for task in order.tolist()]
-        by_number = np.argsort(order)
-        self.ranks = by_number[np.searchsorted(order[by_number], owners)]
-        self.blocks = np.bincount(self.ranks, minlength=len(order))
-        by_machine = {machine: job.roughness(machine) for machine in set(self.machines)}
-        block_s = (charges.block_s + charges.exchange_s * job.exchanges) * job.ranks_per_block
-        self.own_s = (charges.iteration_s + self.blocks * block_s) * [by_machine[m] for m in self.machines]
-        self.roughness = max(by_machine.values())
-        self.workers = np.zeros(len(order), WORKER)
-        self.workers["machine"] = [numbers[machine] for machine in self.machines]
-        sender, receiver = self.ranks[job.edges]
-        edge_bytes = EXCHANGES[spec.kind] * spec.block_bytes / ROWS
-        crossing = self.workers["machine"][sender] != self.workers["machine"][receiver]
-        self.workers["link_s"] = np.bincount(sender, crossing, len(order)) * edge_bytes / LINK_BYTES_PER_S
-        self.link_s = float(self.workers["link_s"].max())
-        self.latency_s = (job.exchanges + 1) * charges.round_trip_s / 2 * (len(by_machine) > 1)
-        self.sent_bytes = int((sender != receiver).sum() * edge_bytes)
-
-
-class _Scheduled(NamedTuple):
-    """An iteration that is under way, or soon will be."""
-
-    placed: Placed
-    timings: NDArray[np.float32]
-    alone_s: float  # its time if it waits for no core
-    used_s: float
-    saves: bool
-    pause_s: float  # if it is the first under its map
+    iterations: int = 0
+    fixed_s: float = 0.0  # the true fixed-size time
+    wall_s: float = 0.0
+    lost_s: float = 0.0
+    busy_s: float = 0.0
+    used_s: float = 0.0
+    core_wait_s: float = 0.0
 
 
 class VirtualJob:
-    """One simulated job's coordinator and workers, with its real policy. `number` is its place in the workload."""
+    """Call `assign` for each grant. While `layout` is set, call `need` and then `advance` each second."""
 
-    def __init__(self, job: Job, seed: int, policy: Policy, charges: Charges | None = None, number: int = 0) -> None:
-        self.job, self.charges = job, charges or Charges()
-        self.exchanges = self.charges.exchanges[job.kind]
-        self.ranks_per_block = job.ranks() / job.blocks  # as in a replay, ranks are paid for and blocks are not
-        self._empty_bytes = round(self.charges.rank_bytes * self.ranks_per_block)  # for each block
-        self.iteration = 0  # whole iterations done
-        self.started_s: float | None = None
-        self.finished_s: float | None = None
-        self.rollbacks = 0
-        self.resizes: list[Resize] = []
-        self.used_s = 0.0
-        self.policy, self._unused_policy = policy, copy.deepcopy(policy)
-        self._number, self._attempt = number, 0
-        self._costs = Costs(job, seed)
-        self._seed, self._noise = seed, random.Random(f"{seed}/{job.name}/charges")
-        self._partners = dict(enumerate(partners_of(job, seed)))
-        pairs = [(block, other) for block, others in self._partners.items() for other in others]
-        self.edges = np.array(pairs, np.int64).reshape(-1, 2).T
-        self._saved: tuple[int, bytes | None] = (0, None)
-        self._slow: dict[str, float] = {}
-        self._save_at_s = self._deadline = 0.0
-        self._restore()
-
-    def _restore(self) -> None:
-        self.iteration, saved = self._saved
-        self._scheduled: deque[_Scheduled] = deque()
-        # The maps of the last iteration that ended, of the last that was scheduled, and of the next if that differs.
-        self._running: Placed | None = None
-        self._newest: Placed | None = None
-        self._next: Placed | None = None
-        self._settled_at = 0  # the controller hears that its assignment is carried out once this many are done
-        self.model = PerformanceModel(self.job.blocks, self.job.limits, saved)
-        self.model.configure(self.job.limits, self.policy.rebalances)
-        sizes = dict.fromkeys(range(self.job.blocks), self.job.block_bytes + self._empty_bytes)
-        self.model.describe(self._partners, sizes, self._empty_bytes)
+    def __init__(self, job: Job, seed: int, rebalances: bool, charges: Charges, machines: Machines) -> None:
+        self.job, self.outcome, self.totals = job, JobOutcome(job.name, job.submit_s), Totals()
+        self.layout: Layout | None = None
+        self.tasks: dict[int, str] = {}  # that own its ranks
+        self.used_s = 0.0  # core-seconds, with those that rollbacks have wasted
+        self._rebalances, self._charges, self._machines = rebalances, charges, machines
+        self._ranks, self._work_s = Ranks(job, seed), Costs(job, seed).work_s.tolist()
+        self._waits = charges.exchanges[job.kind] + 1
+        self._rank_bytes = job.blocks * job.block_bytes // self._ranks.count + charges.rank_bytes
+        self._bias = random.Random(f"{seed}/{job.name}/baseline").lognormvariate(0, charges.baseline_error)
+        self._fixed_speed = 0.0  # `mpiexec` would have kept the job's first machines, and waited for the slowest
+        self._saved, self._shares = Totals(), False
+        self._owners = self._ranks.in_order(1)
+        self._next: dict[int, str] | None = None
+        self._switch_at = self._settled_at = self._resized_at = 0  # iterations
+        self._save_at_s = self._review_at_s = math.inf
+        self._began_s = self._done = 0.0  # of the iteration under way: when it began, and the part that is done
+        self._pause_s = self._paused_s = 0.0  # still to come, and already spent in this iteration
+        self._own_s = self._start_s = self._iteration_s = self._busiest = 0.0
+        self._pace = Pace(0.0, 0.0, 1.0, 1.0)
+        self._slow_machines: list[str] = []
+        sizes = np.arange(job.limits.min_workers, min(job.limits.max_workers, self._ranks.count) + 1)
+        shares = np.maximum(np.ceil(self._ranks.count / sizes) / self._ranks.count, self._ranks.shares.max())
+        self._curve = Curve(sizes.astype("<u2").tobytes(), shares.astype("<f4").tobytes())
 
     @property
     def changing(self) -> bool:
         """Whether the controller still waits for its last assignment."""
-        return self.iteration < self._settled_at
+        return self._next is not None or self.totals.iterations < self._settled_at
 
-    @property
-    def size(self) -> int:
-        return len(self._running.tasks) if self._running else 0
-
-    def assign(
-        self, attempt: int, tasks: Mapping[int, str], numbers: Mapping[str, int], new_coordinator: bool = False
-    ) -> None:
+    def assign(self, now: float, tasks: Mapping[int, str], new_coordinator: bool = False) -> None:
         """Starts or restarts the job on these tasks, or has it move to them a few iterations on."""
-        self._attempt, moves = attempt, self._newest is not None and tasks != self._newest.tasks
-        if self._newest is None or moves:
-            self._next = Placed(self, tasks, numbers, self.model.plan(tasks))
-        # Blocks move in the course of the next iteration, and a new coordinator takes over at the boundary after.
-        if self._newest is not None and (moves or new_coordinator):
-            self._settled_at = self.iteration + len(self._scheduled) + 1 + (moves and new_coordinator)
+        if self.layout is None:
+            self._start(now, dict(tasks))
+        elif tasks != self.tasks or new_coordinator:
+            self._next = dict(tasks) if tasks != self.tasks else None
+            self._switch_at = self.totals.iterations + NOTICE
+            self._settled_at = self._switch_at + new_coordinator
 
-    def schedule_iterations(self, now: float) -> bytes:
-        """The next few, for `Cores.push`."""
-        packed, scheduled = [], self._scheduled
-        ahead_s = sum(one.alone_s for one in scheduled) - (scheduled[0].alone_s if scheduled else 0.0)
-        while (
-            (self._newest or self._next) and ahead_s < LEAD_S and self.iteration + len(scheduled) < self.job.iterations
-        ):
-            packed.append(self._schedule(now))
-            ahead_s += scheduled[-1].alone_s if len(scheduled) > 1 else 0.0
-        return b"".join(packed)
-
-    def ended(self, began_s: float, ended_s: float, shared: bool) -> None:
-        """Takes the oldest iteration that it has scheduled."""
-        one, before, wall_s = self._scheduled.popleft(), self._running, ended_s - began_s
-        placed = self._running = one.placed
-        if placed is not before:
-            self.model.place(placed.owners, placed.tasks)
-        if placed is not before and before is not None:
-            self.resizes.append(Resize(began_s, self.iteration, len(before.tasks), self.size, one.pause_s))
-            self.model.moved(one.pause_s, int((placed.owners != before.owners).sum()))
-        if one.saves:
-            self._saved = (self.iteration, self.model.snapshot())
-        wait_s = max(wall_s - one.alone_s, 0.0) if shared else 0.0
-        usage = Usage(one.used_s, wait_s, self.size * (self.exchanges + 1), placed.sent_bytes)
-        self.model.observe(wall_s, one.timings, one.saves or placed is not before, usage=usage)
-        self.started_s = began_s if self.started_s is None else self.started_s
-        self.iteration += 1
-        self.used_s += one.used_s
-        if self.iteration == self.job.iterations:
-            self.finished_s = ended_s
-        is_settled = placed is self._newest and not (self._next or self.changing)
-        if is_settled and (owners := self.model.rebalance()) is not None:
-            self._next = Placed(self, placed.tasks, placed.numbers, owners)
-
-    def decide(self, now: float, asked: int, boot_s: float, claim: float | None) -> Recommendation:
-        elapsed_s = 0.0 if self.started_s is None else now - self.started_s
-        limits, load, size = self.job.limits, self.model.load(), self.size or asked
-        pool = boot_s, SLOT_MEMORY_BYTES, claim, self.charges.round_trip_s
-        uneven = self.charges.is_uneven
-        situation = Situation(now, elapsed_s, limits, size, asked, *pool, is_uneven=uneven, has_idle_priority=uneven)
-        self._deadline = now - elapsed_s + limits.stretch * load.baseline_s
-        return self.policy.decide(load, situation)
+    def share(self, shares: bool) -> None:
+        was, self._shares = self._shares, shares
+        if self.layout and shares != was:
+            self._lay_out()
 
     def crash(self) -> None:
         """Loses the members, and all since the last checkpoint. Nothing runs until the next `assign`."""
-        self.rollbacks += self._newest is not None
-        self._restore()
+        self.outcome.rollbacks += self.layout is not None
+        self.totals, self.layout, self.tasks, self._next, self._settled_at = copy.copy(self._saved), None, {}, None, 0
 
-    def slow(self, machine: str, factor: float) -> None:
-        """From the next iteration that is scheduled. A factor of 1 ends it."""
-        self._slow = {name: slow for name, slow in (self._slow | {machine: factor}).items() if slow != 1}
+    def stall(self, seconds: float) -> None:
+        self._pause_s += seconds
 
-    def reset_policy(self) -> None:
-        """The controller has restarted, and the policy with it."""
-        self.policy = copy.deepcopy(self._unused_policy)
+    def review_soon(self, now: float) -> None:
+        self._review_at_s = min(self._review_at_s, now + REVIEW_S)
 
-    def roughness(self, machine: str) -> float:
-        sigma = self.charges.machine_sigma
-        return random.Random(f"{self._seed}/{machine}/charges").lognormvariate(0, sigma) if sigma else 1.0
+    def slack_s(self, now: float) -> float:
+        return self.job.limits.stretch * self._bias * self.totals.fixed_s - self.elapsed_s(now)
 
-    def _schedule(self, now: float) -> bytes:
-        job, charges, before = self.job, self.charges, self._newest
-        placed = self._next or before
-        assert placed is not None
-        self._newest, self._next, size = placed, None, len(placed.machines)
-        worker_bytes, pause_s, extra_s = job.blocks * job.block_bytes / size, 0.0, 0.0
-        ranks, image_bytes = job.ranks() / size, job.block_bytes + self._empty_bytes
-        if before is None:
-            self._save_at_s = now + charges.save_every_s
-            extra_s = charges.start_s + ranks * charges.start_rank_s
-            self.model.started(extra_s)
-            extra_s += job.blocks / size * image_bytes / charges.restore_bytes_per_s if self.rollbacks else 0.0
-        elif placed is not before:
-            moved = placed.owners != before.owners
-            most = np.unique(np.concatenate([before.owners[moved], placed.owners[moved]]), return_counts=True)[1]
-            block_s = charges.move_rank_s * self.ranks_per_block + image_bytes / charges.move_bytes_per_s
-            pause_s = charges.pause_s + int(most.max(initial=0)) * block_s
-            extra_s = pause_s = pause_s * placed.roughness * self._noise.lognormvariate(0, charges.pause_sigma)
-        if saves := now >= self._save_at_s:
-            copy_s = worker_bytes / charges.copy_bytes_per_s
-            images_s, store_s = copy_s + ranks * charges.copy_rank_s, worker_bytes * size / charges.store_bytes_per_s
-            gaps_s = charges.save_every_s, copy_s / COPY_SHARE, images_s / IMAGES_SHARE, store_s / STORE_SHARE
-            thrifty_s = min(images_s / WANTED_SHARE, THRIFTY_INTERVALS * charges.save_every_s)
-            self._save_at_s = now + max(*gaps_s, thrifty_s)
-            extra_s += charges.checkpoint_s + images_s
+    def elapsed_s(self, now: float) -> float:
+        return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s
 
-        timings = np.zeros((2, job.blocks), dtype=np.float32)
-        timings[0] = self._costs.blocks(self.iteration + len(self._scheduled))
-        timings[1, 0] = job.serial_s
-        if self._slow:
-            timings *= np.array([self._slow.get(machine, 1.0) for machine in placed.machines], np.float32)[placed.ranks]
-        noise = self._noise.lognormvariate(0, charges.iteration_sigma) if charges.iteration_sigma else 1.0
-        latency_s = charges.worker_s * size * placed.roughness * noise + placed.latency_s
-        workers, serial_s = placed.workers, float(timings[1, 0])
-        workers["work_s"] = work_s = np.bincount(placed.ranks, timings[0]) + placed.own_s * noise
-        workers["block_s"] = work_s / placed.blocks
-        alone_s = float(np.maximum.reduce(work_s)) + placed.link_s + serial_s + latency_s + extra_s
-        used_s = float(np.add.reduce(work_s)) + serial_s
-        deadline = (self._deadline or now) + sum(one.alone_s for one in self._scheduled)
-        self._scheduled.append(_Scheduled(placed, timings, alone_s, used_s, saves, pause_s))
-        header = HEADER.pack(
-            self._number, self._attempt, size, placed.ranks[0], serial_s, latency_s + extra_s, deadline
+    def need(self, now: float, seconds: float) -> Need:
+        """Makes the handoff or save that is due, and says what the job wants of the coming seconds."""
+        if self._next is not None and self.totals.iterations >= self._switch_at:
+            tasks, self._next = self._next, None
+            self._hand_off(now, tasks, self._even_map(tasks))
+        elif now >= self._review_at_s and self._next is None:
+            self._review(now)
+        if now >= self._save_at_s:
+            self._saved = copy.copy(self.totals)
+            self._pause_s += self._plan_save(now)
+        work_s = self._work_s[self.totals.iterations] + self._own_s
+        return Need(work_s, self.slack_s(self._began_s), max(1 - self._pause_s / seconds, 0.0), self._pace.slowdown)
+
+    def advance(self, now: float, seconds: float, pace: Pace) -> None:
+        self._pace, paused_s, until, totals = pace, min(self._pause_s, seconds), now + seconds, self.totals
+        self._pause_s -= paused_s
+        self._paused_s += paused_s
+        now += paused_s
+        while now < until and totals.iterations < self.job.iterations:
+            period_s = pace.rest_s + pace.per_work * (self._work_s[totals.iterations] + self._own_s)
+            if now + (1 - self._done) * period_s > until:
+                self._done += (until - now) / period_s
+                return
+            now += (1 - self._done) * period_s
+            self._end_iteration(now)
+
+    def load(self) -> Load:
+        """What the coordinator would report."""
+        job, totals, ranks, machines, size = self.job, self.totals, self._ranks, self._machines, len(self.tasks)
+        recent = self._work_s[max(totals.iterations - 4, 0) : max(totals.iterations, 1)]
+        work_s, baseline_s = sum(recent) / len(recent), self._bias * totals.fixed_s
+        first = next(iter(self.tasks.values()))
+        number = machines.numbers[first]
+        assert self.layout
+        return Load(
+            iterations=totals.iterations,
+            size=size,
+            machines=len(self.layout.parts),
+            baseline_s=baseline_s,
+            doubt_s=self._charges.baseline_doubt * baseline_s,
+            wall_s=totals.wall_s,
+            lost_s=totals.lost_s,
+            busy_s=totals.busy_s,
+            used_s=totals.used_s,
+            core_wait_s=totals.core_wait_s,
+            samples=totals.iterations,
+            settled=totals.iterations - self._resized_at,
+            iteration_s=self._iteration_s,
+            work_s=work_s,
+            serial_s=job.serial_s,
+            overhead_s=self.layout.latency_s + self._own_s / size,
+            share=self._busiest,
+            fixed_share=ranks.fixed_share,
+            curve=self._curve,
+            pause_s=self._handoff_s(size),
+            start_s=self._start_s,
+            state_bytes=job.blocks * job.block_bytes,
+            overhead_bytes=ranks.count * self._charges.rank_bytes,
+            serial_machine=first if job.serial_s else "",
+            turn_s=(work_s + job.serial_s) / (size * self._waits),
+            probed_machine=first,
+            probe_s=PROBE_S * machines.slowness.item(number) / machines.speeds.item(number),
+            calibrating=totals.iterations < CALIBRATION,
+            slow_machines=self._slow_machines,
         )
-        return header + workers.tobytes()
+
+    def _end_iteration(self, now: float) -> None:
+        job, totals, pace, size = self.job, self.totals, self._pace, len(self.tasks)
+        work_s, wall_s = self._work_s[totals.iterations], now - self._began_s
+        used_s = (work_s + self._own_s + job.serial_s) * pace.cost
+        assert self.layout
+        totals.iterations += 1
+        totals.fixed_s += (work_s * self._ranks.fixed_share + job.serial_s) / self._fixed_speed
+        totals.wall_s += wall_s
+        totals.lost_s += self._paused_s + self.layout.latency_s + self._own_s / size
+        totals.busy_s += (work_s + job.serial_s) * pace.cost / size
+        totals.used_s += used_s
+        totals.core_wait_s += (wall_s - self._paused_s) * (1 - 1 / pace.slowdown)
+        self.used_s += used_s
+        self._iteration_s, self._began_s, self._done, self._paused_s = wall_s - self._paused_s, now, 0.0, 0.0
+        if totals.iterations == job.iterations:
+            self.outcome.finished_s, self.outcome.details = now, {"fixed_s": totals.fixed_s}
+
+    def _start(self, now: float, tasks: dict[int, str]) -> None:
+        charges, ranks = self._charges, self._ranks.count / len(tasks)
+        self._place(tasks, self._ranks.in_order(min(len(tasks), self._ranks.count)))
+        self._pause_s = self._start_s = charges.start_s + ranks * charges.start_rank_s
+        self._began_s, self._done, self._paused_s, self._save_at_s = now, 0.0, 0.0, now + charges.save_every_s
+        self._resized_at = self.totals.iterations
+        self.review_soon(now)
+        if self.outcome.started_s is None:
+            self.outcome.started_s = now
+            self._fixed_speed = float(self._machines.speeds[self._numbers(tasks)].min())
+        else:
+            self._pause_s += ranks * self._rank_bytes / charges.restore_bytes_per_s
+
+    def _review(self, now: float) -> None:
+        """Follows the hot spot, and rebalances if that is worth a handoff."""
+        drifts = bool(self.job.hot and self.job.hot.drift)
+        self._review_at_s = now + REVIEW_S if drifts else math.inf
+        if drifts:
+            self._ranks.move_hot_spot(self.totals.iterations)
+        owners, speeds = self._even_map(self.tasks), self._speeds(self.tasks)
+        if self._ranks.longest(self._owners, speeds) > WORTH_REBALANCING * self._ranks.longest(owners, speeds):
+            self._hand_off(now, self.tasks, owners)
+        else:
+            self._lay_out()
+
+    def _hand_off(self, now: float, tasks: dict[int, str], owners: Numbers) -> None:
+        pause_s, iteration = self._handoff_s(min(len(tasks), len(self.tasks))), self.totals.iterations
+        self.outcome.resizes.append(Resize(now, iteration, len(self.tasks), len(tasks), pause_s))
+        self._resized_at = self._resized_at if len(tasks) == len(self.tasks) else iteration
+        self._pause_s += pause_s
+        self._place(tasks, owners)
+
+    def _handoff_s(self, size: int) -> float:
+        charges = self._charges
+        rank_s = charges.move_rank_s + self._rank_bytes / charges.move_bytes_per_s
+        return charges.pause_s + math.ceil(self._ranks.count / size) * rank_s
+
+    def _plan_save(self, now: float) -> float:
+        """Sets the time of the next save as the checkpointer would, and returns the pause of this one."""
+        charges, state_bytes, size = self._charges, self.job.blocks * self.job.block_bytes, len(self.tasks)
+        copy_s, store_s = state_bytes / size / charges.copy_bytes_per_s, state_bytes / charges.store_bytes_per_s
+        images_s = copy_s + self._ranks.count / size * charges.copy_rank_s
+        gaps_s = charges.save_every_s, copy_s / COPY_SHARE, images_s / IMAGES_SHARE, store_s / STORE_SHARE
+        self._save_at_s = now + max(*gaps_s, min(images_s / WANTED_SHARE, THRIFTY_INTERVALS * charges.save_every_s))
+        return charges.checkpoint_s + images_s
+
+    def _numbers(self, tasks: Mapping[int, str]) -> list[int]:
+        """The machines of the workers that can own a rank, oldest first."""
+        return [self._machines.number(tasks[task]) for task in sorted(tasks)[: self._ranks.count]]
+
+    def _speeds(self, tasks: Mapping[int, str]) -> list[float]:
+        """By worker, as the coordinator takes them. On shared cores it leaves uneven machines to the controller."""
+        numbers = self._numbers(tasks)
+        speeds: list[float] = (self._machines.speeds[numbers] / self._machines.slowness[numbers]).tolist()
+        return [1.0] * len(numbers) if self._shares else speeds
+
+    def _even_map(self, tasks: Mapping[int, str]) -> Numbers:
+        speeds = self._speeds(tasks)
+        return self._ranks.dealt(speeds) if self._rebalances else self._ranks.in_order(len(speeds))
+
+    def _place(self, tasks: dict[int, str], owners: Numbers) -> None:
+        self.tasks, self._owners = tasks, owners
+        self._lay_out()
+
+    def _lay_out(self) -> None:
+        charges, machines, size = self._charges, self._machines, len(self.tasks)
+        parts = self._ranks.parts(self._owners, self._numbers(self.tasks), self._shares)
+        latency_s = charges.worker_s * size + self._waits * charges.round_trip_s / 2 * (len(parts) > 1)
+        self.layout = Layout(parts, self._shares, self.job.serial_s, latency_s, self._waits)
+        rank_s = charges.block_s + charges.exchange_s * (self._waits - 1)
+        self._own_s = size * charges.iteration_s + self._ranks.count * rank_s
+        self._busiest = float(np.bincount(self._owners, self._ranks.shares).max())
+        names = sorted(set(self.tasks.values()))
+        self._slow_machines = [name for name in names if machines.slowness[machines.number(name)] >= WORTH_LEAVING]

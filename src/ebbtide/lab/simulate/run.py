@@ -1,12 +1,10 @@
 """`simulate`: a whole workload in virtual time."""
 
-import os
 from collections.abc import Callable, Mapping
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY, make_policy
+from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.faults import Faults
-from ebbtide.lab.simulate.job import Charges
-from ebbtide.lab.simulate.shards import Shard, Shards
 from ebbtide.lab.simulate.world import Trace, World
 from ebbtide.lab.workload.format import Workload
 from ebbtide.lab.workload.report import WorkloadReport
@@ -14,8 +12,6 @@ from ebbtide.scheduler.settings import PoolSettings
 
 AFTERMATH_S = 120.0  # what still runs this long after the last job is reported as left
 GIVE_UP_S = 2 * 3600.0  # with no job running for this long, and no change to come, the rest are reported unfinished
-JOBS_PER_PROCESS = 12
-MOST_PROCESSES = 16
 PROGRESS_S = 60
 
 Progress = Callable[[float, int], None]  # the virtual time, and how many jobs have finished
@@ -26,28 +22,17 @@ def simulate(
     policy: str = DEFAULT_POLICY,
     options: Mapping[str, float] | None = None,
     *,
-    processes: int | None = None,
     charges: Charges | None = None,
     settings: PoolSettings | None = None,
     trace: Trace | None = None,
     on_progress: Progress | None = None,
 ) -> WorkloadReport:
-    """The same arguments give the same report, whatever `processes` is. Raises ValueError for a bad policy."""
-    anchored = not make_policy(policy, options).rebalances
-    if processes is None:
-        processes = max(1, min(len(os.sched_getaffinity(0)), MOST_PROCESSES, len(workload.jobs) // JOBS_PER_PROCESS))
-    elif processes < 1:
-        raise ValueError(f"processes must be 1 or more, not {processes}")
+    """The same arguments give the same report. Raises ValueError for a bad policy."""
     cloud = workload.cloud
     settings = settings or PoolSettings(cloud.slots_per_machine, cloud.quota, cloud.boot_s[1])
-    shards = Shards(Shard(workload, policy, options or {}, charges or Charges()), processes)
-    try:
-        world = World(workload, settings, shards, anchored, trace)
-        faults = Faults(workload, world)
-        _play(workload, world, faults, on_progress)
-        world.cores.close()
-    finally:
-        shards.close()
+    world = World(workload, settings, make_policy(policy, options), charges or Charges(), trace)
+    faults = Faults(workload, world)
+    _play(workload, world, faults, on_progress)
 
     minutes = sum(machine.minutes(world.now) for machine in world.cloud.inventory.machines.values())
     parts = {part: seconds / cloud.slots_per_machine / 60 for part, seconds in world.slot_seconds.items()}
@@ -57,10 +42,10 @@ def simulate(
         "machines_launched": len(world.cloud.inventory.machines),
         "launch_calls": world.cloud.launch_calls,
         "moves": counts["moves"],
-        "claim_changes": counts["claims"],
         "workers_started": counts["workers_started"],
         "coordinator_moves": counts["coordinator_moves"],
         "machines_per_job": round(counts["job_machine_seconds"] / max(1, counts["job_seconds"]), 2),
+        "pool": world.pool,
     }
     return WorkloadReport(
         mode="simulate",
@@ -69,7 +54,7 @@ def simulate(
         machines_left=len(world.cloud.running),
         longest_leak_s=world.cloud.longest_leak_s,
         faults_fired=faults.fired,
-        jobs=world.outcomes,
+        jobs=list(world.outcomes.values()),
         workload=workload.name,
         details=details,
     )
@@ -82,7 +67,7 @@ def _play(workload: Workload, world: World, faults: Faults, on_progress: Progres
         faults.strike()
         world.tick()
         if on_progress and world.now % PROGRESS_S == 0:
-            on_progress(world.now, sum(outcome.finished_s is not None for outcome in world.outcomes))
+            on_progress(world.now, sum(outcome.finished_s is not None for outcome in world.outcomes.values()))
         if any(run.machines() for run in world.runs.values()):
             active_s = max(active_s, world.now)
     end_s = world.now + AFTERMATH_S

@@ -1,16 +1,19 @@
 """One simulated deployment, a second at a time: the controller's loop round the real ledger and allocator."""
 
+import copy
+import time
 from collections import Counter
 from collections.abc import Callable, Mapping
 
 from msgspec import Struct
 
-from ebbtide.autoscale.policy import Recommendation
+from ebbtide.autoscale.policy import Policy, Recommendation, Situation
 from ebbtide.control.settings import Tuning
 from ebbtide.job.spec import Limits
+from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.cloud import VirtualCloud
-from ebbtide.lab.simulate.cores import Cores
-from ebbtide.lab.simulate.shards import Assign, Claim, Crash, JobUpdate, Order, ResetPolicies, Shards, Slow, Tick
+from ebbtide.lab.simulate.job import VirtualJob
+from ebbtide.lab.simulate.machines import Machines
 from ebbtide.lab.workload.format import Workload
 from ebbtide.lab.workload.report import JobOutcome
 from ebbtide.scheduler.allocator import Allocator
@@ -20,6 +23,7 @@ from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Turn, assign_task
 from ebbtide.scheduler.settings import PoolSettings
 
 TICK_S = 1.0
+SLOT_MEMORY_BYTES = 2 << 30
 
 Trace = Callable[[float, str, str], None]  # when, about which job or machine, and what
 
@@ -27,23 +31,25 @@ Trace = Callable[[float, str, str], None]  # when, about which job or machine, a
 class Run(Struct):
     """The controller's view of one job."""
 
-    index: int
+    job: VirtualJob
     limits: Limits
-    outcome: JobOutcome
+    policy: Policy
     stage: Stage = Stage.NEW
     turn: Turn = Turn()
     members: dict[int, str] = {}
     target: dict[int, str] | None = None  # an assignment in flight
     coordinator: str | None = None
     old_coordinator: str | None = None
-    granted_at: float = 0.0
     next_task: int = 0
-    attempt: int = 0
     claim: float | None = None
-    changing: bool = False
+    decided_after: int = 0  # iterations
     recommendation: Recommendation | None = None
     broken_until: float | None = None  # its attempt is broken, and the controller will know by then
     demand: Demand | None = None  # None when it must be stated afresh
+
+    @property
+    def outcome(self) -> JobOutcome:
+        return self.job.outcome
 
     @property
     def held(self) -> dict[int, str]:
@@ -57,29 +63,29 @@ class Run(Struct):
 
 
 class World:
-    """The simulated controller, cloud and cores. `tick` advances all of them by one second."""
+    """The simulated controller, cloud and machines. `tick` advances all of them by one second."""
 
     def __init__(
-        self, workload: Workload, settings: PoolSettings, shards: Shards, anchored: bool, trace: Trace | None
+        self, workload: Workload, settings: PoolSettings, policy: Policy, charges: Charges, trace: Trace | None
     ) -> None:
+        """Each job gets a copy of `policy`."""
         self.now = 0.0
         self.cloud = VirtualCloud(workload.cloud, workload.seed)
-        self.cores = Cores(2 * workload.cloud.quota, workload.cloud.slots_per_machine, len(workload.jobs))
-        self.outcomes = [JobOutcome(job.name, job.submit_s) for job in workload.jobs]
+        self.machines = Machines(workload.cloud.slots_per_machine, charges, workload.seed)
+        self.outcomes = {job.name: JobOutcome(job.name, job.submit_s) for job in workload.jobs}
         self.runs: dict[str, Run] = {}
-        self._orders: list[Order] = []
+        self.pool: list[tuple[float, int]] = []  # when the number of billed machines changed, and to what
+        self.passes_s: list[float] = []  # the processor time of each pass of the allocator
         self._down_until = 0.0  # the controller's
         self._silent_until: dict[str, float] = {}  # machines that are frozen, cut off or dead
         self.slot_seconds = dict.fromkeys(("computing", "booting", "idle"), 0.0)
         self.counts: Counter[str] = Counter()
 
-        self._workload, self._settings, self._shards, self._trace = workload, settings, shards, trace
-        self._arrivals = sorted(range(len(workload.jobs)), key=lambda i: (-workload.jobs[i].submit_s, -i))
-        self._anchored = anchored
+        self._workload, self._settings, self._trace = workload, settings, trace
+        self._policy, self._charges = policy, charges
+        self._arrivals = sorted(workload.jobs, key=lambda job: job.submit_s)[::-1]
         self._records: dict[str, bytes] = {}
         self._leader_terms = 0
-        self._numbers: dict[str, int] = {}  # by which `cores` knows the machines
-        self._free_numbers = list(range(2 * workload.cloud.quota))
         self._ledger: Ledger | None = None
         self._allocator = Allocator()
         self._unheard: dict[str, float] = {}  # machines that are up or were, and since when they have not been heard
@@ -90,28 +96,28 @@ class World:
 
     def tick(self) -> None:
         now = self.now
-        while self._arrivals and self._workload.jobs[self._arrivals[-1]].submit_s <= now:
-            index = self._arrivals.pop()
-            job = self._workload.jobs[index]
-            self.runs[job.name] = Run(index, job.limits, self.outcomes[index])
-        self._unheard.update((machine.id, now) for machine in self.cloud.boot(now))
+        while self._arrivals and self._arrivals[-1].submit_s <= now:
+            spec = self._arrivals.pop()
+            job = VirtualJob(spec, self._workload.seed, self._policy.rebalances, self._charges, self.machines)
+            self.runs[spec.name], self.outcomes[spec.name] = Run(job, spec.limits, self._new_policy()), job.outcome
+        for machine in self.cloud.boot(now):
+            self._unheard[machine.id] = now
+            self.machines.number(machine.id)
         ledger = self._control() if now >= self._down_until else None
         self._account(ledger)
-        # An update is a second old by the next pass, about as a heartbeat is.
-        answer = self._shards.receive()
-        for update in answer.updates:
-            self._apply_update(update)
-        self.cores.push(b"".join(answer.iterations.values()))
-        ended = self.cores.run(now + TICK_S)
-        self._shards.send(Tick(now + TICK_S, ledger.boot_s if ledger else None, self._orders, ended.tobytes()))
-        self._orders = []
+        self._run_jobs()
         self.now += TICK_S
 
     def skip_idle_time(self, until: float) -> None:
         """With no job and no machine, nothing happens before the next submission."""
         if self._arrivals and not self.runs and not self.cloud.running:
-            self.now = max(self.now, min(until, self._workload.jobs[self._arrivals[-1]].submit_s) // TICK_S * TICK_S)
-            self.cores.run(self.now)
+            self.now = max(self.now, min(until, self._arrivals[-1].submit_s) // TICK_S * TICK_S)
+
+    def reports(self) -> dict[str, tuple[float, float]]:
+        """The `core_s` and `idle_s` of each machine whose agent is heard."""
+        totals = list(zip(self.machines.core_s.tolist(), self.machines.idle_s.tolist(), strict=True))
+        heard = (name for name in self.cloud.running if name in self.machines.numbers and name not in self._unheard)
+        return {name: totals[self.machines.numbers[name]] for name in heard}
 
     def stop_controller(self, for_s: float, kill: bool) -> bool:
         """Pauses the controller, or kills it so that a new one takes over. False if it is down already."""
@@ -120,12 +126,16 @@ class World:
         self._down_until = self.now + for_s
         if kill:
             self._ledger = None
-            self._orders.append(ResetPolicies())
+            for run in self.runs.values():
+                run.policy = self._new_policy()
         return True
 
     def slow_machine(self, machine: str, factor: float) -> None:
         """A factor of 1 ends the slowdown."""
-        self._orders.append(Slow(machine, factor))
+        self.machines.slowness[self.machines.numbers[machine]] = factor
+        for run in self.runs.values():
+            if machine in run.held.values():
+                run.job.review_soon(self.now)
 
     def silence(self, machine: str, until: float) -> None:
         self._silent_until[machine] = until
@@ -133,10 +143,23 @@ class World:
 
     def fail_attempt(self, run: Run, noticed_in_s: float) -> None:
         if run.broken_until is None:
-            run.attempt += 1
-            self.cores.restart(run.index, run.attempt)
-            self._orders.append(Crash(run.index))
+            run.job.crash()
             run.broken_until, run.demand = self.now + noticed_in_s, None
+
+    def _new_policy(self) -> Policy:
+        return copy.deepcopy(self._policy)
+
+    def _run_jobs(self) -> None:
+        jobs = [run.job for run in self.runs.values() if run.job.layout]
+        needs = [job.need(self.now, TICK_S) for job in jobs]
+        paces = self.machines.run(TICK_S, [job.layout for job in jobs if job.layout], needs)
+        for job, pace in zip(jobs, paces, strict=True):
+            job.advance(self.now, TICK_S, pace)
+            if job.outcome.finished_s is not None:
+                self.slot_seconds["computing"] += job.used_s
+                self.slot_seconds["idle"] -= job.used_s
+                del self.runs[job.outcome.name]
+                self._log(job.outcome.name, "finished")
 
     def _control(self) -> Ledger:
         now = self.now
@@ -150,7 +173,11 @@ class World:
             self._unheard.update(dict.fromkeys(serving, now))
         ledger = self._ledger
         self._detect_failures(ledger)
-        plan = self._allocator.plan(now, ledger, [self._demand(run) for run in self.runs.values()])
+        for run in self.runs.values():
+            self._hear(run, ledger)
+        demands, began_s = [self._demand(run) for run in self.runs.values()], time.process_time()
+        plan = self._allocator.plan(now, ledger, demands)
+        self.passes_s.append(time.process_time() - began_s)
         for grant in plan.grants:
             self._grant(grant)
         self._follow_backfill(plan)
@@ -185,9 +212,31 @@ class World:
             else:
                 ledger.quiet(name)
 
+    def _hear(self, run: Run, ledger: Ledger) -> None:
+        """Takes a job's report, and runs its policy if an iteration has ended since the last."""
+        job = run.job
+        if not job.layout:
+            return
+        if run.target is not None and not job.changing:
+            run.members, run.target, run.old_coordinator, run.demand = run.target, None, None, None
+        if job.totals.iterations != run.decided_after:
+            situation = Situation(
+                now=self.now,
+                elapsed_s=job.elapsed_s(self.now),
+                limits=run.limits,
+                size=len(run.members),
+                asked=run.recommendation.size if run.recommendation else run.limits.workers,
+                boot_s=ledger.boot_s,
+                slot_memory_bytes=SLOT_MEMORY_BYTES,
+                claim=run.claim,
+                round_trip_s=self._charges.round_trip_s,
+            )
+            run.recommendation = run.policy.decide(job.load(), situation)
+            run.decided_after, run.demand = job.totals.iterations, None
+
     def _demand(self, run: Run) -> Demand:
         if run.broken_until is not None and self.now >= run.broken_until:
-            run.stage, run.target, run.old_coordinator, run.changing = Stage.RECOVERING, None, None, False
+            run.stage, run.target, run.old_coordinator = Stage.RECOVERING, None, None
             run.broken_until = run.demand = None
         if run.demand is None:
             run.demand = demand_of(
@@ -200,8 +249,8 @@ class World:
                 _slots_of(run.held),
                 run.coordinator,
                 [run.old_coordinator] if run.old_coordinator else [],
-                busy=run.changing or run.target is not None or run.broken_until is not None,
-                anchored=self._anchored,
+                busy=run.target is not None or run.broken_until is not None,
+                anchored=not self._policy.rebalances,
                 claim=run.claim,
             )
             if run.target is not None:
@@ -231,48 +280,20 @@ class World:
         if not running:
             run.members = tasks
         run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, tasks, grant.coordinator, None
-        run.granted_at = self.now
-        numbers = {machine: self._number(machine) for machine in grant.workers}
-        self._orders.append(Assign(run.index, run.attempt, tasks, numbers, new_coordinator))
         self._set_claim(run, grant.claim)
+        run.job.assign(self.now, tasks, new_coordinator)
         self._log(grant.job, grant.reason)
 
     def _set_claim(self, run: Run, claim: float | None) -> None:
-        self.counts["claims"] += claim != run.claim
         run.claim, run.demand = claim, None
-        self.cores.set_claim(run.index, claim)
-        self._orders.append(Claim(run.index, claim))
-
-    def _number(self, machine: str) -> int:
-        if not self._free_numbers:
-            self._free_numbers = [self._numbers.pop(m) for m in list(self._numbers) if m not in self.cloud.running]
-        if machine not in self._numbers:
-            self._numbers[machine] = self._free_numbers.pop()
-        return self._numbers[machine]
-
-    def _apply_update(self, update: JobUpdate) -> None:
-        outcome = self.outcomes[update.job]
-        run = self.runs[outcome.name]
-        if ending := update.ending:
-            outcome.started_s, outcome.finished_s = ending.started_s, ending.finished_s
-            outcome.rollbacks, outcome.resizes = ending.rollbacks, ending.resizes
-            self.slot_seconds["computing"] += ending.used_s
-            self.slot_seconds["idle"] -= ending.used_s
-            del self.runs[outcome.name]
-            self._log(outcome.name, "finished")
-            return
-        run.recommendation, run.changing, run.demand = (
-            update.recommendation or run.recommendation,
-            update.changing,
-            None,
-        )
-        if run.target is not None and not update.changing and run.broken_until is None and run.granted_at < self.now:
-            run.members, run.target, run.old_coordinator = run.target, None, None
+        run.job.share(claim is not None)
 
     def _account(self, ledger: Ledger | None) -> None:
         """Divides the bill by what the cores are doing, and finds the machines that have leaked."""
         running, slots = self.cloud.running, self._settings.slots_per_machine
         working = [run for run in self.runs.values() if run.stage is Stage.RUNNING]
+        if len(running) != (self.pool[-1][1] if self.pool else 0):
+            self.pool.append((self.now, len(running)))
         booting = sum(machine.up_s is None for machine in running.values())
         self.slot_seconds["booting"] += booting * slots * TICK_S
         self.slot_seconds["idle"] += (len(running) - booting) * slots * TICK_S  # less what jobs turn out to have used
