@@ -77,7 +77,16 @@ class Ground:
         self.unanswered = set()  # the job, the keeper's machine and the stamp, where a fault has stopped a read
         self.history = []
         self.watchers = []  # each is called with (task, action) before the action is carried out
+        self.is_store_shared = False  # it takes one chunk at a time, and not any number
+        self._store_free_at = 0.0
         self._ports = 0
+
+    def queue_at_store(self, chunk_s):
+        """Returns how long it is until the store has taken a chunk, which by itself takes `chunk_s`."""
+        if not self.is_store_shared:
+            return chunk_s
+        self._store_free_at = max(self._store_free_at, self.kernel.now) + chunk_s
+        return self._store_free_at - self.kernel.now
 
     def listen(self, task):
         self._ports += 1

@@ -62,7 +62,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         phase=job.attempt.phase,
         machines=dict(job.tasks.member_slots),
         error=job.record.error,
-        save_trouble=job.attempt.save_trouble.text if job.attempt.save_trouble else None,
+        save_trouble=trouble.text if (trouble := job.attempt.save_trouble) else job.context.turns.delay(now, job.id),
         is_store_full=job.attempt.is_store_full,
         copied=job.work.copy.ref.iteration if job.work.copy else None,
         copy_s=job.work.copy.took_s if job.work.copy else None,

@@ -32,6 +32,7 @@ The other modules
     rounds.py        the iterations in progress, and which workers have finished them
     checkpointer.py  when to take a checkpoint, and the one in progress; unrecorded.py holds it until it is recorded
     saves.py         which workers still owe what to a save or a fast copy
+    turns.py         asks for a turn at the checkpoint store, and does without one while no controller runs
     copies.py        whether to make fast copies, how often, and on which machines
     rescue.py        saves the newest copy of a job that has failed, or has crashed while it was being suspended
     holds.py         drains and captures the ranks, before a wave or a checkpoint is announced

@@ -71,8 +71,11 @@ class Attempt:
         return now - self.directive_heard_at > CONTROLLER_AWAY_S
 
     def is_suspending(self, now: float) -> bool:
-        directive, silent_s = self.directive, now - self.directive_heard_at
-        return directive is not None and directive.save_now and silent_s < HOLD_S + 2 * directive.report_every
+        return self.directive is not None and self.directive.save_now and self.has_controller(now)
+
+    def has_controller(self, now: float) -> bool:
+        """Whether one has been heard, or may still be taking over."""
+        return self.directive is not None and now - self.directive_heard_at < HOLD_S + 2 * self.directive.report_every
 
     def needed(self) -> set[int]:
         """The tasks whose loss ends the attempt. None of them is ever released."""

@@ -122,6 +122,11 @@ class Boundaries:
         elif ending.isdisjoint(reconfig.layout.members):  # or else the save is the job's best hope
             self._out += checkpointer.free(now, ending - staying, self._rounds.iteration)
 
+    def ask_for_turn(self, now: float) -> None:
+        checkpointer = self._checkpointer
+        has_notice = self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s)
+        checkpointer.ask_for_turn(now, has_notice, self._attempt.has_controller(now))
+
     def pace_upload(self, now: float) -> None:
         attempt, reconfig, checkpointer = self._attempt, self._reconfig, self._checkpointer
         moving, job_bytes = reconfig.needs_bandwidth, self._meter.sizes.sum()
@@ -188,7 +193,9 @@ class Boundaries:
         """Whether to take a checkpoint at the boundary before `iteration`."""
         reconfig, checkpointer = self._reconfig, self._checkpointer
         due = checkpointer.due(now, reconfig.resizing(iteration), self._worker_bytes, reconfig.lengthy)
-        due |= self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s)
+        has_notice = self._is_called_for(now, checkpointer.copied_at, checkpointer.store_s)
+        is_covered = now < checkpointer.copies.covers_until and len(checkpointer.copies.plan.lasting) >= peer.HOLDERS
+        due = (due or has_notice) if checkpointer.turns.has_turn else (has_notice and not is_covered)
         machines = (reconfig.places[task].machine for task in reconfig.layout.members)
         due |= checkpointer.copies.needs_save(machines, checkpointer.base.iteration if checkpointer.base else 0)
         may_save = checkpointer.may_begin and not checkpointer.has_stored(iteration)
