@@ -1,11 +1,10 @@
-"""Checks, in real time, the promises that hold only on four quiet cores: claims, bills, and resizes by load alone.
+"""Checks, in real time, the promises that hold only on four quiet cores: bills, and resizes by load alone.
 
 A busy host fails them though nothing is wrong, so they are no part of the tests. Those make the same demands in virtual
-time, or with allowance for the host. Further arguments go to pytest, as in `-k claim`.
+time, or with allowance for the host. Further arguments go to pytest, as in `-k demo`.
 """
 
 import argparse
-import contextlib
 import os
 import subprocess
 import sys
@@ -14,17 +13,13 @@ import time
 import pytest
 
 from benchmarks.held_sweep import HeldSweep
-from ebbtide.base import linux
 from ebbtide.cli.demo.plan import TARGET, make_plan
 from ebbtide.cluster.cluster import up
 from ebbtide.protocol.api import ENDED
 from tests.cli.test_demo import ITERATIONS
 from tests.conftest import eventually
-from tests.cores.rig import SharedMachine
-from tests.cores.test_shared_machine import NEIGHBOURS, cores_had, start_beside
 from tests.fabric.harness import run_ranks
 from tests.fabric.test_calls import OPEN_MPI_4
-from tests.launcher.test_machine import walls_s
 from tests.live import test_ranks_as_processes as main_job
 from tests.replay.test_replay import empty_cache, replay_twice_on_one_cluster  # noqa: F401
 
@@ -36,33 +31,6 @@ test_a_python_job, test_an_unchanged_mpi_program = main_job.test_a_python_job, m
 def insist():
     """The two imported tests ask for no resize."""
     return lambda job, workers: None
-
-
-@pytest.fixture
-async def machine(tmp_path):
-    with contextlib.closing(SharedMachine(tmp_path)) as made:
-        yield made
-
-
-@pytest.mark.parametrize("neighbour", NEIGHBOURS)
-async def test_a_claim_holds_against_a_neighbour_with_a_nearer_deadline(machine, neighbour):
-    await machine.boot(2)
-    await start_beside(machine, neighbour)
-    assert await cores_had(machine, "job", 4) > 0.7
-    machine.audit_cores()
-
-
-async def test_a_neighbour_that_never_ends_its_step_must_still_give_way(machine):
-    await machine.boot(1)
-    hog = machine.submit("hog", 1, 0.3, {"blocks": 2, "slow_from": 1, "slow_s": 1e3})
-    await machine.advance(hog, 1)
-    machine.submit("modest", 1, 0.7, {"blocks": 2, "iterations": 50, "block_s": 0.01})
-    await machine.until(lambda: machine.jobs["modest"].report.iteration)
-    workers = [machine.task(machine.jobs[name].workers[0]).pid for name in ("hog", "modest")]
-    before_s = [linux.tree_cpu_s(pid) for pid in workers]
-    await machine.until(lambda: len(walls_s(machine, "modest")) >= 45)
-    hog_s, modest_s = (linux.tree_cpu_s(pid) - began_s for pid, began_s in zip(workers, before_s, strict=True))
-    assert hog_s < 0.8 * modest_s  # left to run beside it, it would have used more than the other
 
 
 def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):

@@ -1,12 +1,11 @@
 """What do jobs cost when they share one machine's cores, and are they on time?
 
-    taskset -c 0-7 python -m benchmarks.sharing miniamr:4 droplet:4 droplet:3 comd:2 --dedicated
+    taskset -c 0-7 python -m benchmarks.sharing miniamr:4 droplet:4 droplet:3 comd:2
 
 A job is NAME:SIZE, or NAME:SIZE:whole to keep whole cores. Its name is a public program's or that of a solver of
 `benchmarks.fleet`. Each is first run under mpiexec to make all jobs equally long. Then runs of all jobs together
-alternate with runs under mpiexec, in which as many go side by side as have a core for each rank. The jobs' claims add
-up to the machine, in proportion to their use. Each run is held against the mean of the references before and after
-it. The benchmark stops at a wrong answer.
+alternate with runs under mpiexec, in which as many go side by side as have a core for each rank. Each run is held
+against the mean of the references before and after it. The benchmark stops at a wrong answer.
 
 The bill is the machine's cores until the last job ends, over the core-seconds under mpiexec. The floor is the part of
 those core-seconds that the ranks spent outside MPI's waits.
@@ -50,13 +49,6 @@ def mean(*runs: Reference) -> Reference:
     return Reference(fmean(run.seconds for run in runs), computing_s, runs[0].printed)
 
 
-def share(jobs: list[Job], are_whole: list[bool], rights: list[Reference], is_dedicated: bool) -> list[Finished]:
-    uses = [0 if whole else sum(one.computing_s) / one.seconds for one, whole in zip(rights, are_whole, strict=True)]
-    shared_cores = len(CPUS) - sum(job.size for job, whole in zip(jobs, are_whole, strict=True) if whole)
-    claims = [use * shared_cores / sum(uses) if use else None for use in uses]
-    return asyncio.run(run_mix([job.config() for job in jobs], claims, is_dedicated))
-
-
 def compare(jobs: list[Job], rights: list[Reference], runs: list[Finished]) -> None:
     for job, right, run in zip(jobs, rights, runs, strict=True):
         assert not (faults := job.faults(right, run.printed, run.result)), (job.name, faults)
@@ -80,7 +72,6 @@ def main() -> None:
     parser.add_argument("--built", type=Path, default=Path("build/programs"), help="keeps builds")
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--dedicated", action="store_true", help="weighs ranks by their nice values")
     given = parser.parse_args()
 
     def make(name: str, size: int, seconds: float) -> Job:
@@ -91,9 +82,9 @@ def main() -> None:
         parser.error("a job has more workers than there are cores")
     timed = zip(drafts, references(drafts), strict=True)
     jobs = [make(job.name, job.size, given.seconds**2 / run.seconds) for job, run in timed]
-    are_whole, after = [words[-1] == "whole" for words in given.jobs], references(jobs)
+    claims, after = [None if words[-1] == "whole" else 1.0 for words in given.jobs], references(jobs)
     for _ in range(given.runs):
-        before, runs = after, share(jobs, are_whole, after, given.dedicated)
+        before, runs = after, asyncio.run(run_mix([job.config() for job in jobs], claims))
         after = references(jobs)
         compare(jobs, list(map(mean, before, after)), runs)
 

@@ -66,13 +66,13 @@ class _Machine(SharedMachine):
         return {name for name, job in self.jobs.items() if job.saved and job.saved.final}
 
 
-async def run_mix(configs: list[JobConfig], claims: list[float | None], is_dedicated: bool) -> list[Finished]:
+async def run_mix(configs: list[JobConfig], claims: list[float | None]) -> list[Finished]:
     """Uses all of this process's CPUs. A claim of None asks for whole cores."""
     cpus, submissions = sorted(os.sched_getaffinity(0)), list(map(prepare, configs))
     with tempfile.TemporaryDirectory(prefix="ebbtide-benchmark-") as folder:
         machine, seconds, finished = _Machine(Path(folder)), dict[str, float](), []
         os.mkdir(shared := f"{folder}/shared")
-        await machine.boot(len(cpus), cpus=cpus, dedicated=is_dedicated)
+        await machine.boot(len(cpus), cpus=cpus)
         try:
             await machine.until(lambda: machine.report)
             machine.began = time.monotonic()

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from ebbtide.base import control_groups
 from ebbtide.job import values
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.agent_settings import Bootstrap, Settings, Timeouts
@@ -70,7 +71,6 @@ class Rig:
         slots: int = 4,
         entry: str = "tests.agent.tasks:run",
         cpus: list[int] | None = None,
-        dedicated: bool = False,
         **timeouts: float,
     ) -> None:
         listener = sockets.listen("127.0.0.1")
@@ -88,7 +88,6 @@ class Rig:
             host="127.0.0.1",
             slots=slots,
             cpus=cpus,
-            dedicated=dedicated,
             directory=str(self.folder / "machine"),
             bootstrap=bootstrap,
             history=str(self.folder / "history"),
@@ -103,6 +102,7 @@ class Rig:
         if self.agent.poll() is None:
             os.killpg(self.agent.pid, signal.SIGKILL)
             self.agent.wait()
+        control_groups.remove_after_kill(control_groups.machine_name(self.folder / "machine"))
         self.server.close()
         if self.link:
             self.link.close()

@@ -83,7 +83,7 @@ class Rack:
 
     def begin_to_join(self, name, scratch=None, **traits):
         site = self._stack.enter_context(open_site(scratch or self.folder, name))
-        host = Host(self.invitation, Terms(name), structs.replace(survey.measure(1, None, False), **traits), site)
+        host = Host(self.invitation, Terms(name), structs.replace(survey.measure(1, None), **traits), site)
         host.task = asyncio.create_task(host.run())
         self._stack.push_async_callback(asyncio.wait, [host.task])
         self._stack.callback(host.leave, at_once=True)

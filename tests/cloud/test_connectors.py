@@ -112,7 +112,7 @@ def test_the_next_choice_is_tried_when_the_cloud_grants_machines_and_then_ends_t
 
 
 def test_a_host_that_runs_a_machine_gets_its_name_back_from_one_that_reached_a_new_roster_first():
-    listing, traits = roster.Roster(roster.Settings("", 0, "", "")), survey.measure(1, None, False)
+    listing, traits = roster.Roster(roster.Settings("", 0, "", "")), survey.measure(1, None)
     working = messages.Report("a", "first", 9, traits, machines=[messages.Machine("a-1", "ours", "t", 60.0)])
     twin = messages.Report("a", "second", 1, traits)
     assert [bool(listing._hear(report, object())) for report in (twin, working, twin)] == [True, True, False]
@@ -142,7 +142,7 @@ def test_a_host_is_unfit_with_an_empty_mount_point_or_with_no_tracing(tmp_path):
     assert not survey.missing_folder(folders)
 
     def entry(mode):
-        traits = structs.replace(survey.measure(1, None, False), mode=mode)
+        traits = structs.replace(survey.measure(1, None), mode=mode)
         report = messages.Report(mode, "", 0, traits, offer=mode)
         return messages.Entry(report, 0.0, True)
 

@@ -85,7 +85,7 @@ async def test_a_silent_hosts_machine_is_listed_until_released_and_again_if_the_
 
 @pytest.mark.parametrize(("heard", "silent", "listed"), [(0, 2, 2), (1, 2, 1), (20, 20, 20), (10, 30, 40)])
 def test_silent_hosts_are_given_up_at_once_unless_the_fault_may_be_the_listeners(heard, silent, listed):
-    report = messages.Report("a", "", 0, survey.measure(1, None, False), machines=[messages.Machine("a-1", "", "", 0)])
+    report = messages.Report("a", "", 0, survey.measure(1, None), machines=[messages.Machine("a-1", "", "", 0)])
     entries = [messages.Entry(report, silent_s, True) for silent_s in [0] * heard + [6] * silent]
     assert len(choice.not_lost(entries)) == listed
 
@@ -172,9 +172,9 @@ def test_a_host_offers_its_cores_and_not_their_threads_within_its_containers_lim
         monkeypatch.setattr(survey, name, path)
     survey.this_host()
     monkeypatch.setattr("os.sched_getaffinity", lambda pid: set(range(8)))
-    assert structs.astuple(survey.measure(None, None, False))[:2] == (4, 8000)
-    assert structs.astuple(survey.measure(1, None, False))[:2] == (1, 2000)
+    assert structs.astuple(survey.measure(None, None))[:2] == (4, 8000)
+    assert structs.astuple(survey.measure(1, None))[:2] == (1, 2000)
     assert survey.own_cpus(4, False) == survey.own_cpus(1, True) == [0, 2, 4, 6, 1, 3, 5, 7]
     assert survey.own_cpus(1, False) is survey.own_cpus(9, True) is None
     (tmp_path / "pod/cpu.max").write_text("250000 100000\n")
-    assert survey.measure(None, None, False).slots == 2
+    assert survey.measure(None, None).slots == 2

@@ -165,7 +165,7 @@ async def test_two_machines_share_a_node_with_just_their_own_and_get_notice_of_t
     for machine in machines:
         (home,) = globbed(scratch, f"*/machines/{machine.id}")
         settings = json.loads((home / "agent.json").read_text())
-        assert (settings["slots"], settings["memory_bytes"], settings["dedicated"]) == (1, 3 << 30, False)
+        assert (settings["slots"], settings["memory_bytes"]) == (1, 3 << 30)
         await until((home / "disk" / PREEMPTED_FILE).exists)
         assert 180 < float((home / "disk" / PREEMPTED_FILE).read_text()) <= 300
         assert f"machine {machine.id} is at" in (odd / "ours" / "logs" / f"{machine.id}.log").read_text()

@@ -5,7 +5,6 @@ import contextlib
 import os
 import signal
 import subprocess
-import time
 from pathlib import Path
 
 import pytest
@@ -30,14 +29,6 @@ async def machine(tmp_path):
 
 def right(iterations):
     return ebbtide.run(Busy, iterations=iterations, block_s=0).result
-
-
-async def cores_had(machine, name, seconds):
-    """How many cores the job's blocks run on, on average, over the next seconds."""
-    since = time.time()
-    await asyncio.sleep(seconds)
-    done = [event["work_s"] for event in machine.events("computed", name) if since < event["t"] < since + seconds]
-    return sum(done) / seconds
 
 
 @pytest.mark.parametrize("claims", [(0.6, 0.6, 0.6), (None, 0.5, 0.5), (None, None, None)], ids=str)
@@ -70,39 +61,16 @@ async def test_a_job_switches_between_whole_and_shared_cores_as_it_runs(machine)
     machine.audit_cores()
 
 
-async def start_beside(machine, neighbour):
-    neighbour = neighbour | {"params": neighbour["params"] | {"helper": "spend"}}
-    machine.submit("neighbour", 8, 1.0, speed=10, **neighbour)
-    job = machine.submit("job", 2, 1.0, {"helper": "spend", "block_s": 0.02}, lag_s=RELAXED, speed=10)
-    await machine.until(lambda: len(machine.events("iteration", "neighbour")) >= 2 and job.saved)
-    await machine.advance(job, 5)
-
-
-NEIGHBOURS = [
-    pytest.param({"params": {"block_s": 0.01}}, id="greedy"),
-    pytest.param({"params": {"block_s": 0.01}, "lag_s": 1e3}, id="hopeless"),
-    pytest.param({"params": {"pieces": 64, "block_s": 0, "slow_from": 2, "slow_s": 0.04}}, id="long-iteration"),
-    pytest.param({"params": {"slow_from": 2, "slow_s": 1e3}}, id="endless-block"),
-]
-
-
-@pytest.mark.parametrize("neighbour", NEIGHBOURS)
-async def test_a_job_keeps_its_part_of_what_a_busy_host_leaves_to_it_and_its_neighbour(machine, neighbour):
-    """A neighbour that ends no iteration reports no work, and then this shows only that the job gets on."""
-    await start_beside(machine, neighbour)
-    own, others = await asyncio.gather(cores_had(machine, "job", 4), cores_had(machine, "neighbour", 4))
-    assert own > 0.7 * (own + others) / 2
+async def test_of_two_replays_the_one_with_less_slack_has_the_cores(machine):
+    relaxed = machine.submit("relaxed", 2, 1.0, {"helper": "spend", "block_s": 0.02}, RELAXED)
+    await machine.advance(relaxed, 3)
+    await machine.advance(urgent := machine.submit("urgent", 2, 1.0, {"helper": "spend", "block_s": 0.2}), 3)
+    before = relaxed.load.core_wait_s, urgent.load.core_wait_s
+    await machine.advance(urgent, 3)
+    machine.cancel("urgent")
+    await machine.advance(relaxed, 3)
+    assert relaxed.load.core_wait_s - before[0] > 2 * (urgent.load.core_wait_s - before[1])
     machine.audit_cores()
-
-
-async def test_a_claim_holds_against_a_neighbour_with_many_more_ranks_that_really_compute(machine):
-    """The two are compared, since a busy host takes from both. Left to the kernel, the hog would get eight ninths."""
-    hog = machine.submit("hog", 2, 0.5, {"blocks": 16, "slow_from": 1, "slow_s": 1e3})
-    job = machine.submit("job", 2, 1.5, {"blocks": 2, "block_s": 0.05}, RELAXED)
-    await machine.advance(hog, 1)
-    await machine.advance(job, 5)
-    of_hog, of_job = await asyncio.gather(machine.cores_used(hog, 4), machine.cores_used(job, 4))
-    assert of_hog < max(0.6 * of_job, 0.6)
 
 
 async def test_floating_ranks_use_no_more_of_the_host_than_their_machine_has_cores(tmp_path):
@@ -123,7 +91,7 @@ async def test_a_job_that_makes_way_for_a_floating_worker_finishes_when_that_is_
     assert await machine.result("job") == right(20)
 
 
-async def test_a_job_that_is_paused_after_its_last_step_still_gives_its_result(machine):
+async def test_a_job_that_finds_every_core_kept_whole_still_gives_its_result(machine):
     await machine.advance(machine.submit("whole", 2, None, {"helper": "sleep", "block_s": 0.1}), 1)
     machine.submit("job", 1, 0.02, {"blocks": 1, "iterations": 3, "block_s": 0.05})
     assert await machine.result("job") == ebbtide.run(Busy, 1, 3, 0).result

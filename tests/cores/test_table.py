@@ -9,16 +9,15 @@ from unittest import mock
 
 import pytest
 
-from ebbtide.autoscale.priority import Priority
 from ebbtide.base.history import History
 from ebbtide.launcher.cores.table import Cores, CoreTable
 from ebbtide.launcher.cores.turns import Turns
 from tests.conftest import eventually
 
 
-def enqueue(table, job, due_s, eligible_s=0.0):
+def enqueue(table, job, due_s):
     place, now = table.join(job), time.perf_counter()
-    table.due_at[place], table.eligible_at[place], table.share[place] = now + due_s, now + eligible_s, 1.0
+    table.due_at[place] = now + due_s
     with table.changing():
         table.waiting[place] = 1.0
     return place
@@ -46,19 +45,16 @@ def test_a_holder_that_fails_inside_the_lock_loses_the_lock_and_its_core(fault):
         holder.join()
 
 
-def test_a_free_core_goes_to_the_eligible_waiter_with_the_nearest_deadline():
+def test_a_free_core_goes_to_the_waiter_with_the_nearest_deadline():
     cores = Cores.create(1, None)
     tables = [CoreTable(cores, History("worker")) for _ in range(5)]
-    priorities = [(-1e3, 0), (1, 100), (30, 0), (20, 0), (2, 100)]
-    places = [
-        enqueue(table, job, *priority) for job, (table, priority) in enumerate(zip(tables, priorities, strict=True))
-    ]
+    places = [enqueue(tables[job], job, due_s) for job, due_s in enumerate([-1e3, 1, 30, 20, 2])]
     table, order = tables[0], []
     while holder := int(table.holder[0]):
         order.append(places.index(holder))
         with table.changing():
             table.release(holder)
-    assert order == [0, 3, 2, 1, 4]
+    assert order == [0, 1, 4, 3, 2]
 
 
 @pytest.mark.parametrize(("due_s", "woken"), [(1, [1]), (15, [1]), (30, [])])
@@ -75,15 +71,14 @@ def test_a_waiter_wakes_the_worst_holder_if_it_outranks_it(due_s, woken):
 async def test_a_priority_that_arrives_as_a_core_is_granted_does_not_move_the_start_of_the_turn():
     cores = Cores.create(1, None)
     other, table = (CoreTable(cores, History("worker")) for _ in range(2))
-    holder, turns = enqueue(other, 1, due_s=1), Turns(table, "job", speed=1)
-    turns.prioritise(Priority(10, 0), 1.0)
+    holder, turns = enqueue(other, 1, due_s=1), Turns(table, "job")
     queued_at = time.perf_counter()
     assert not turns.take(queued_at)
     with other.changing():
         other.release(holder)
         released_at = time.perf_counter()
     with mock.patch("ebbtide.launcher.cores.turns.perf_counter", return_value=queued_at):  # read just before the grant
-        turns.prioritise(Priority(10, 0), 1.0)
+        turns.prioritise(10)
     assert turns.take(time.perf_counter())
     *_, [(began, _)] = turns.account(0)
     assert began >= round(released_at, 6)
@@ -122,7 +117,7 @@ def test_choosing_a_waiter_survives_a_process_that_changes_the_table_after_losin
     other.start()
     try:
         eventually(lambda: any(table.waiting))
-        chosen = {table._find_best_waiter(0.0) for _ in range(20_000)}
+        chosen = {table._find_best_waiter() for _ in range(20_000)}
         assert len(chosen) > 1 and max(chosen) < len(table.waiting)
     finally:
         other.kill()

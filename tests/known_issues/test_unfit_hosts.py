@@ -27,6 +27,6 @@ def test_no_job_spans_hosts_between_which_ranks_cannot_move():
 
 
 def test_a_host_tells_the_cluster_that_no_shipped_program_can_run_on_it(monkeypatch):
-    usual = survey.measure(1, 1 << 30, dedicated=False)
+    usual = survey.measure(1, 1 << 30)
     monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=os.ST_NOEXEC))
-    assert survey.measure(1, 1 << 30, dedicated=False) != usual
+    assert survey.measure(1, 1 << 30) != usual

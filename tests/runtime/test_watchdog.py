@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.protocol.peer import Blocked, Done, Epoch, Listening
 from ebbtide.runtime.coordinator.rounds import EpochLayout, Round
-from ebbtide.runtime.coordinator.watchdog import Deadlock, Stall, Watchdog
+from ebbtide.runtime.coordinator.watchdog import AGENTS_FIRST_S, Deadlock, Stall, Watchdog
 
 
 def test_short_iterations_are_not_probed_until_one_goes_quiet():
@@ -27,11 +27,22 @@ def test_a_long_round_is_probed_however_lively_it_is():
     assert probed == list(range(10, 101))
 
 
-def test_only_time_in_which_the_workers_were_sure_of_cores_counts_towards_a_stall():
+def test_a_job_on_a_quarter_of_its_workers_has_four_times_as_long():
     current = Round(EpochLayout(Epoch(0, 0, [0, 1], 9)))
     watchdog = Watchdog(0.0, stall_s=96)
     stalled = (now for now in range(1, 1000) if isinstance(watchdog.tick(now, current, 1, share=0.25), Stall))
     assert next(stalled) == 401
+
+
+def test_waiting_for_a_core_is_no_stall():
+    """The two workers wait at the same times, for three quarters of each second."""
+    current, watchdog = Round(EpochLayout(Epoch(0, 0, [0, 1], 9))), Watchdog(0.0, stall_s=2)
+    for now in range(1, 1000):
+        if isinstance(finding := watchdog.tick(now, current, iteration_s=100), Stall):
+            break
+        for task in (0, 1) if finding else ():
+            watchdog.answered(task, Listening(watchdog.probe_id, True, core_wait_s=0.75 * now))
+    assert now == pytest.approx(4 * (2 + AGENTS_FIRST_S), abs=3)
 
 
 def test_waiting_for_the_store_is_no_stall_but_does_not_keep_machines_on():

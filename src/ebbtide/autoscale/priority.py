@@ -1,41 +1,26 @@
-"""A job's place in the queue for cores. Its coordinator works it out for each iteration, and sends it to every worker.
+"""How the jobs that share a machine's cores are favoured: the less slack a job has, the more it weighs.
 
-A waiting worker is *eligible* while its job has used no more than its claim. A free core goes to the eligible worker
-with the nearest deadline, and to an ineligible one only if no eligible worker waits. The claims on a machine never add
-up to more than its cores, so each job gets its claim however urgent its neighbours are, and borrows what they leave.
-
-All workers of a job share one priority, so every machine prefers the same jobs, and a job's workers run together.
+A job's coordinator sends its slack to every worker with each iteration. So all machines prefer the same jobs, and a
+job's ranks tend to run together. See journal/cores-by-control-groups.md.
 """
 
-from msgspec import Struct
+import math
+from collections.abc import Sequence
 
-BURST_S = 2.0  # a job can save up this many seconds of its claim
-HOPELESS_S = 120.0  # a job is most urgent when it is this far behind
-
-
-class Priority(Struct, frozen=True, array_like=True):
-    """Seconds from when it was sent, so that machines need no common clock."""
-
-    due_s: float  # until the job's deadline
-    eligible_s: float  # until the job is within its claim again; 0 if it is now
-    yields: bool = False  # the job lodges, and its ranks are to run only in idle time
+HOPELESS_S = 120.0  # policy seconds. A job is most urgent when it is this far behind
+# Near a slack of 0, each `HALVING_S` more halves a job's weight. Far beyond `PLENTY_S`, a share of the slack does.
+HALVING_S, PLENTY_S = 1.0, 4.0
+MOST_HALVINGS = 6  # below the neediest job, so that every job gets on
+MOST_HALVINGS_WITHOUT_SLACK = 2  # so that a job which stays late cannot make the others as late
 
 
-class ClaimClock:
-    """Charges a job's use of cores against its claim, as a virtual clock does. It is told the time."""
+def counted_slack_s(slack_s: float) -> float:
+    """Going first cannot save a job that is far behind, so that one counts as if it had merely no slack."""
+    return max(slack_s, min(-slack_s - 2 * HOPELESS_S, 0.0))
 
-    def __init__(self, now: float) -> None:
-        self._eligible_at = now
 
-    def charge(self, now: float, used_s: float, claim: float) -> None:
-        """Takes the core-seconds of an iteration that has just ended.
-
-        A job that runs only while eligible owes one more iteration at most, since priorities are sent one iteration
-        ahead. Any further debt is for cores that nobody else wanted, and is dropped.
-        """
-        cost_s = used_s / claim
-        self._eligible_at = min(max(self._eligible_at, now - BURST_S - cost_s), now + cost_s) + cost_s
-
-    def priority(self, now: float, slack_s: float) -> Priority:
-        """A job that is far behind cannot be saved by going first, so it makes way for those that still can."""
-        return Priority(max(slack_s, -slack_s - 2 * HOPELESS_S), max(self._eligible_at - now, 0.0))
+def weights(slacks_s: Sequence[float]) -> list[float]:
+    """For the jobs of one machine, the weight of each one's workers. The neediest has 1. Slack is in real seconds."""
+    eases = [PLENTY_S / HALVING_S * math.asinh(slack_s / PLENTY_S) for slack_s in slacks_s]
+    least = min(eases, default=0.0)
+    return [0.5 ** min(ease - least, max(ease, 0.0) + MOST_HALVINGS_WITHOUT_SLACK, MOST_HALVINGS) for ease in eases]

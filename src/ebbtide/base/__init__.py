@@ -1,7 +1,7 @@
 """Small helpers that any other package may use. Nothing here imports the rest of Ebbtide.
 
 diskspace, linux      full disks; Linux's calls for processes; `mounts` knows network file systems
-niceness              the right to weigh ranks
+control_groups        dividing processor time among jobs
 memory                large buffers, with their pages ready
 job_ids               what tells two jobs with one id apart
 history               the record that each process keeps for the audit

@@ -73,7 +73,7 @@ def _own_address(text: str) -> str:
     default=lambda: str(usual_scratch()),
     help="Where jobs' code and files go while they run here. [default: /var/tmp, unless that is mounted noexec]",
 )
-@click.option("--dedicated", is_flag=True, help="Nobody else works on this host, so urgent jobs can be favoured.")
+@click.option("--dedicated", is_flag=True, help="Nobody else works on this host, so slots are tied to CPUs.")
 @click.option(
     "--notice",
     type=Duration(),
@@ -107,10 +107,10 @@ def join(
         return click.echo(unit_file("host", _this_command(file), notice + STOP_S, for_user=unit == "user"), nl=False)
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
     raise_file_limit()
-    traits = survey.measure(slots, memory, dedicated)
+    traits = survey.measure(slots, memory)
     try:
         cluster = _run(fetch_outline(invitation, name))
-        _describe(name, traits, dedicated)
+        _describe(name, traits)
         obstacle = _obstacle(invitation, traits, cluster) or survey.missing_folder(invitation.folders)
         for shortcoming in survey.shortcomings(traits, dedicated, cluster):
             output.remark(f"Warning: {shortcoming}")
@@ -156,15 +156,14 @@ def _read_invitation(file: Path) -> Invitation:
         ) from None
 
 
-def _describe(name: str, traits: Traits, dedicated: bool) -> None:
-    ordinary = "ordinary" if dedicated else "ordinary, since without --dedicated others may work here"
+def _describe(name: str, traits: Traits) -> None:
     output.print_fields(
         [
             ("Host", name),
             ("Offers", f"{output.count(traits.slots, 'slot')} and {size_text(traits.memory_bytes)}"),
             ("Mode", traits.mode),
             ("Processor", traits.processor),
-            ("Priorities", "by urgency" if traits.weighs_ranks else ordinary),
+            ("Priorities", "by urgency" if traits.weighs_ranks else "equal, since it may not use control groups"),
             ("Release", traits.release),
         ]
     )

@@ -15,7 +15,7 @@ from typing import IO
 import msgspec
 import psutil
 
-from ebbtide.base import linux
+from ebbtide.base import control_groups, linux
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.task_folders import disk_of, temporary_folders
 from ebbtide.cloud import kill_on_exit
@@ -71,12 +71,13 @@ class AgentProcess:
 
     async def run(self, on_change: Callable[[], None]) -> str:
         """Returns why it ended, once its processes are killed and its disk is gone."""
+        control_group = control_groups.machine_name(self._disk)
         try:
             self._disk.mkdir(parents=True)
             (self._home / "agent.json").write_bytes(msgspec.json.encode(self._settings))
             agent = await self._start()
             self._group = agent.pid
-            self._site.tell_killer(f"+{agent.pid}")
+            self._site.tell_killer(f"+{agent.pid} {control_group}")
             if self._why_off:
                 self._signal(signal.SIGKILL)
             watching = asyncio.create_task(self._watch(agent.pid, on_change))
@@ -87,6 +88,7 @@ class AgentProcess:
             self.cut_power(POWERED_OFF if status == 0 else f"its agent ended with status {status}")
             self._group = None
             self._site.tell_killer(f"-{agent.pid}")
+            await asyncio.to_thread(control_groups.remove_after_kill, control_group)
         except OSError as error:
             self.cut_power(f"it could not start: {error}")
         await asyncio.to_thread(remove_tree, self._home)

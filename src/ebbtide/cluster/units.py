@@ -4,12 +4,10 @@ import os
 import pwd
 from collections.abc import Sequence
 
-from ebbtide.base import niceness
-
 STOP_S = 30.0
 
 # With KillMode=mixed only the service gets SIGTERM, and ends its children itself. Without OOMPolicy=continue, one rank
-# that ran out of memory would stop its host.
+# that ran out of memory would stop its host. Delegate=cpu lets an agent weigh jobs.
 _UNIT = """\
 [Unit]
 Description=Ebbtide {name}
@@ -25,7 +23,7 @@ KillMode=mixed
 OOMPolicy=continue
 TimeoutStopSec={stop_s:.0f}
 LimitNOFILE=1048576
-LimitNICE={priority}
+Delegate=cpu
 UMask=0077
 NoNewPrivileges=yes
 
@@ -45,7 +43,6 @@ def unit_file(name: str, command: Sequence[str], stop_s: float = STOP_S, for_use
         user="" if for_user else f"User={user}\n",
         command=" ".join(map(_quote, command)),
         stop_s=stop_s,
-        priority=niceness.NEEDED_LIMIT,
         target="default" if for_user else "multi-user",
     )
 

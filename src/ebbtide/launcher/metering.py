@@ -142,7 +142,7 @@ class Meter:
             empty_rank_bytes=RING_BYTES + min((one.empty_bytes for one in self._residents.values()), default=0),
         )
 
-    def activity(self) -> Activity:
+    def activity(self, core_wait_s: float = 0.0) -> Activity:
         self.cpu_s()
         counters = {rank: resident.ports.fabric.counters() for rank, resident in self._residents.items()}
         busy_s = sum(self._take_busy_s(resident, counters[rank]) for rank, resident in self._residents.items())
@@ -155,7 +155,8 @@ class Meter:
         received = sum(counts.messages_taken for counts in counters.values())
         received_bytes = sum(counts.bytes_taken for counts in counters.values())
         programs = max((resident.ports.fabric.generation for resident in self._residents.values()), default=0)
-        return Activity(sent, received, self._busy_s, [words for *_, words in waits], received_bytes, programs)
+        texts = [words for *_, words in waits]
+        return Activity(sent, received, self._busy_s, texts, received_bytes, programs, core_wait_s)
 
     def positions(self) -> list[Position]:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""

@@ -51,7 +51,6 @@ class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     memory_bytes: int | None = None  # for all slots together; by default, the host's
     # The CPUs that are this machine's alone. The agent and all that it starts are confined to them. None: shared CPUs.
     cpus: Annotated[list[int], Meta(min_length=1)] | None = None
-    dedicated: bool = False  # nobody else works here, so ranks are weighed by their nice values, if that is allowed
     launched_at: float | None = None  # Unix time; by default, when the agent starts
     history: str | None = None  # by default, the folder that EBBTIDE_HISTORY names
     hidden: list[str] = []  # the host's files with credentials of the cluster, beside `directory`

@@ -484,7 +484,7 @@ class HostView(Struct, frozen=True):
     memory_bytes: int | None = None
     mode: str | None = None  # "namespaces", "plain" or "untraced"
     processor: str | None = None  # a rank moves only between hosts that agree in this
-    weighs_ranks: bool = False  # whether urgent jobs are favoured there, by their ranks' nice values
+    weighs_ranks: bool = False  # whether urgent jobs are favoured there, through control groups
     release: str | None = None
 
 

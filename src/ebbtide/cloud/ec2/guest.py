@@ -64,7 +64,6 @@ async def serve(guest: GuestSettings) -> None:
             directory=guest.directory,
             bootstrap=guest.bootstrap,
             cpus=sorted(os.sched_getaffinity(0)),
-            dedicated=True,
             launched_at=document.pending_time.timestamp(),
             isolation_obstacle="" if (folder / METADATA_CLOSED).exists() else _METADATA_IS_OPEN,
         )

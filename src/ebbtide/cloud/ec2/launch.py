@@ -87,6 +87,7 @@ def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
         "systemd-run",
         "--unit=ebbtide-agent",
         "--property=User=root",  # without a named user, systemd sets no HOME
+        "--property=Delegate=cpu",  # so that the agent can weigh jobs
         "--property=SuccessAction=poweroff-force",
         "--property=FailureAction=poweroff-force",
         "--property=OOMPolicy=continue",  # or one worker's running out of memory stops the whole unit

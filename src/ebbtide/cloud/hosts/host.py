@@ -184,7 +184,6 @@ class Host:
             bootstrap=start.bootstrap,
             memory_bytes=self._traits.memory_bytes,
             cpus=survey.own_cpus(self._traits.slots, self._terms.dedicated),
-            dedicated=self._terms.dedicated,
             history=self._invitation.history,
             hidden=[self._terms.join_file] if self._terms.join_file else [],
         )

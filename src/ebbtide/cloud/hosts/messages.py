@@ -43,7 +43,7 @@ class Traits(Struct, frozen=True):
     memory_bytes: int
     mode: str  # the best `snapshot.setup.Mode` that works there
     processor: str  # a short name for its class
-    weighs_ranks: bool  # by their nice values
+    weighs_ranks: bool  # through control groups
     release: str
     link_version: int
 

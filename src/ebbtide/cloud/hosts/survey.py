@@ -8,7 +8,7 @@ from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
-from ebbtide.base import niceness
+from ebbtide.base import control_groups
 from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
 from ebbtide.snapshot import fence
@@ -22,7 +22,7 @@ CGROUPS, OWN_CGROUP = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 LEAST_OPEN_FILES = 1024
 
 
-def measure(slots: int | None, memory_bytes: int | None, dedicated: bool) -> Traits:
+def measure(slots: int | None, memory_bytes: int | None) -> Traits:
     """By default a host offers every core that this process may use, and as large a part of its memory."""
     cores = min(
         len(_threads_by_core()), *(max(1, math.floor(quota)) for quota in _cgroup_limits("cpu.max")), MOST_SLOTS
@@ -34,7 +34,7 @@ def measure(slots: int | None, memory_bytes: int | None, dedicated: bool) -> Tra
         memory_bytes=memory_bytes or int(memory * min(slots / cores, 1)),
         mode=host.mode.value,
         processor=f"{host.processor.split()[0]}-{hashlib.sha256(host.processor.encode()).hexdigest()[:6]}",
-        weighs_ranks=dedicated and niceness.can_undo(),
+        weighs_ranks=control_groups.own_group() is not None,
         release=metadata.version("ebbtide"),
         link_version=handshake.VERSION,
     )
@@ -77,7 +77,7 @@ def shortcomings(traits: Traits, dedicated: bool, cluster: Outline | None) -> It
     if traits.slots > (cpus := len(os.sched_getaffinity(0))):
         yield f"Its {traits.slots} slots share {cpus} CPUs, so jobs here are slow."
     elif dedicated and not traits.weighs_ranks:
-        yield f"It may not favour urgent jobs, which needs `ulimit -e {niceness.NEEDED_LIMIT}`."
+        yield "It cannot favour urgent jobs, which needs control groups: run it as root, or from `--unit system`."
     if file_limit() < LEAST_OPEN_FILES:
         yield f"It can run few ranks, since `ulimit -Hn` is {file_limit()}; raise that to {LEAST_OPEN_FILES} or more."
 

@@ -33,7 +33,6 @@ class SimulatedMachine(AgentProcess):
             directory=site.disk_of(boot.id),
             bootstrap=boot.bootstrap,
             cpus=cpus if dedicated or not cpus else _rotated(cpus),
-            dedicated=dedicated,
             launched_at=boot.launched_at,
             network=f"{cable.__name__}:{cable.Cable.__name__}",
         )

@@ -54,7 +54,6 @@ async def serve(guest: GuestSettings) -> None:
             bootstrap=guest.bootstrap,
             memory_bytes=own_memory_bytes(given),
             cpus=cpus,
-            dedicated=bool(guest.exclusive and cpus and watch.allocation and watch.allocation.has_own_cpus),
             launched_at=watch.allocation.started_at if watch.allocation else None,
         )
         log.info("machine %s is at %s; its CPUs are %s", machine, host, cpus or "not bound")

@@ -6,7 +6,6 @@ import zlib
 from collections.abc import Callable
 from time import perf_counter
 
-from ebbtide.autoscale.priority import BURST_S, Priority
 from ebbtide.launcher.cores.table import TURN_S, WHOLE, CoreTable
 
 SLICES, SHORTEST_SLICE_S = 4, 0.01  # a worker yields to its own job's workers this often in a stretch of computing
@@ -20,42 +19,38 @@ class Turns:
     It never blocks. `wake` is called when a core may have been granted, or when another worker needs this one's.
     """
 
-    def __init__(self, table: CoreTable, job: str, speed: float, wake: Callable[[], None] = lambda: None) -> None:
+    def __init__(self, table: CoreTable, job: str, wake: Callable[[], None] = lambda: None) -> None:
         self._wake = wake
         self.whole = True  # it keeps its core through its waits
         self.queued_since = 0.0  # when it began to wait for a core, or 0
-        self._table, self._burst_s, self._loop = table, BURST_S / speed, asyncio.get_running_loop()
+        self._table, self._loop = table, asyncio.get_running_loop()
         self.place = table.join(zlib.crc32(job.encode()))
         self._core: int | None = None
         self._review: asyncio.TimerHandle | None = None
         self._busy_since = 0.0  # when the present span began, or 0
         self._spans: list[tuple[float, float]] = []
-        self.floated_s = 0.0  # the processor time of its floating ranks in the last round
-        self._held_s = self._waited_s = 0.0
+        self._waited_s = 0.0
         self._turns, self._slice_s = 0, SHORTEST_SLICE_S
         self._loop.add_reader(table.socket.fileno(), self._on_wake_up)
-        self.prioritise(None, 1.0)
+        self.prioritise(None)
 
     @property
     def core(self) -> int | None:
         """The core that the worker held when it last looked."""
         return self._core
 
-    def prioritise(self, priority: Priority | None, share: float) -> None:
-        """Sets the job's priority. `share` is the job's claim divided among its workers.
+    @property
+    def waited_s(self) -> float:
+        """For a core, since the last `account`."""
+        return self._waited_s + (self.queued_since and perf_counter() - self.queued_since)
 
-        The coordinator charges an iteration only when it ends. Until then a worker may use twice what it used in the
-        last one, though turns count only up to `BURST_S` of its share. Beyond that it is eligible only for its share.
-        """
+    def prioritise(self, slack_s: float | None) -> None:
+        """Takes the job's slack, or None if the job keeps whole cores."""
         table, place, now = self._table, self.place, perf_counter()
-        self.whole = priority is None
-        table.due_at[place] = now + priority.due_s if priority else WHOLE
-        table.eligible_at[place] = now + priority.eligible_s if priority else 0.0
-        saved_s = min(2 * self._held_s / share, self._burst_s) + 2 * self.floated_s / share
-        table.share[place] = share
-        if not self.queued_since:  # for a waiter it is the time of its grant, which another process writes
+        was_whole, self.whole = self.whole, slack_s is None
+        table.due_at[place], table.slack_s[place] = WHOLE if slack_s is None else now + slack_s, slack_s or 0.0
+        if was_whole and not self.queued_since:  # a waiter's is the time of its grant, which another process writes
             table.charged_at[place] = now
-        table.charged_until[place] = now - saved_s if priority else WHOLE
 
     def take(self, now: float) -> bool:
         """Returns whether the worker may compute. If not, it has joined the queue, and given up any core it had."""
@@ -91,7 +86,7 @@ class Turns:
             table.turn_ends_at[place] = now + TURN_S
             table.charge(place, now)
             if (best := int(table.best_waiter[0])) and (
-                table.outranks(best, place, now) or table.lags(best, place, self._slice_s)
+                table.outranks(best, place) or table.lags(best, place, self._slice_s)
             ):
                 return False
         if table.holder[self._core] != place:  # it was late to look, and the core has been taken
@@ -119,9 +114,9 @@ class Turns:
         now, busy = perf_counter(), self._busy_since
         self._end_span(now)
         self._busy_since = busy and now
-        self._held_s = sum(end - start for start, end in self._spans)
-        counts = self._held_s, self._waited_s, max(self._turns, 1), self._spans
-        self._slice_s = max(self._held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
+        held_s = sum(end - start for start, end in self._spans)
+        counts = held_s, self._waited_s, max(self._turns, 1), self._spans
+        self._slice_s = max(held_s / counts[2] / SLICES, SHORTEST_SLICE_S)
         self._table.progress[self.place] = (iteration + 1) * ITERATION_S
         self._waited_s, self._turns, self._spans = 0.0, 0, []
         return counts
@@ -134,7 +129,7 @@ class Turns:
     def _leave_queue(self) -> None:
         if self._review:
             self._review.cancel()
-        self._waited_s += self.queued_since and perf_counter() - self.queued_since
+        self._waited_s = self.waited_s
         self.queued_since, self._review = 0.0, None
 
     def _review_after(self, gap_s: float) -> None:

@@ -44,7 +44,6 @@ The other modules
     limit.py         the job's limit on time or cost, while no controller enforces it
     meter.py         turns the workers' timings into input for the performance model
     rank_use.py      sums up how each rank spends its time, for a person to read
-    claim.py         the job's priority for shared cores
     watchdog.py      detects deadlocks and stalls
     shell.py         the sockets, store and clock; no other module here does I/O
 """

@@ -1,11 +1,13 @@
 """The state of one attempt, which all the parts of its coordinator share."""
 
+from ebbtide.autoscale.priority import counted_slack_s
 from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
+from ebbtide.model.lateness import cautious_slack_s
+from ebbtide.model.reference import with_reference
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken, Directive, Phase, TaskOrder
 from ebbtide.runtime.actions import CoordinatorAction, Send
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
-from ebbtide.runtime.coordinator.claim import JobClaim
 from ebbtide.runtime.coordinator.edits import Edits
 from ebbtide.runtime.coordinator.fences import Fences
 from ebbtide.runtime.coordinator.holds import Holds
@@ -49,7 +51,7 @@ class Attempt:
         self.fences = Fences(spec.blocks)
         self.program = ProgramRun()
         self.meter = Meter(spec, speed)
-        self.claim = JobClaim(speed, now)
+        self._speed = speed
         self.limit = Limit()
         self.notices = Notices()
 
@@ -66,6 +68,14 @@ class Attempt:
     def held_at(self) -> int | None:
         """The iteration whose `Go` is held back."""
         return self.holds.current.iteration if self.holds.current and self.phase == "running" else None
+
+    def slack_s(self) -> float | None:
+        """In real seconds, as it counts for shared cores. None if the job's workers keep whole cores."""
+        if (directive := self.directive) is None or directive.claim is None:
+            return None
+        load = with_reference(self.meter.model.load(), directive.limits, self._speed)
+        slack_s = cautious_slack_s(load, directive.limits.stretch, load.wall_s + directive.lag_s)
+        return float(counted_slack_s(slack_s)) / self._speed
 
     def is_controller_away(self, now: float) -> bool:
         return now - self.directive_heard_at > CONTROLLER_AWAY_S

@@ -11,6 +11,8 @@ adds what it returned. An attempt that is restored from the first goes straight 
 the second, which holds its files and output. In a job with fast copies, neither waits for the ranks of an earlier save.
 """
 
+from msgspec import structs
+
 from ebbtide.base.trouble import Kind
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Broken
@@ -157,7 +159,7 @@ class Boundaries:
         tasks = sorted({*old.members, *layout.members}) if epoch else old.members
         serving = self._limit.renews_leases and not attempt.program.is_quiet
         go = peer.Go(iteration, layout.epoch.number, epoch, save_soon=checkpointer.near(now), serving=serving)
-        self._out.append(Send(tasks, attempt.claim.with_priority(go, now, self._meter.model, len(layout.members))))
+        self._out.append(Send(tasks, structs.replace(go, slack_s=attempt.slack_s())))
 
     def _may_succeed(self, now: float) -> bool:
         """With no controller to record the offer, a wait for that would keep this coordinator's machine on."""

@@ -65,7 +65,6 @@ class Succession:
             saving=msgspec.msgpack.encode(self._saving),
             sent_at=now,
             bandwidth=astuple(reconfig.bandwidth),
-            eligible_s=attempt.claim.eligible_s(now),
             placement=attempt.holds.placement_number,
             fence=attempt.fences.number,
             unsavable=attempt.holds.unsavable,
@@ -88,7 +87,6 @@ class Succession:
         attempt.holds.unsavable = state.unsavable
         attempt.edits.sent, attempt.edits.unrecorded = state.edits_sent, state.edits_unrecorded
         attempt.meter.restore(state.model)
-        attempt.claim.restore(now + state.eligible_s)
         attempt.holds.placement_number, attempt.fences.number = state.placement, state.fence
         early, self._early = self._early, []
         return early

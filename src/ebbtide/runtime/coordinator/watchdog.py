@@ -59,7 +59,9 @@ class Watchdog:
         self._stall_s, self._deadlock_s = stall_s, deadlock_s
         self._ticked = now
         self._quiet_s = self._round_s = self._still_s = 0.0
-        self._stalled_s = 0.0  # the part of `_round_s` in which the workers were guaranteed cores
+        self._stalled_s = 0.0  # the part of `_round_s` that counts towards a stall
+        self._core_waits_s: dict[int, float] = {}  # in this round, as each worker last said
+        self._new_core_wait_s = 0.0  # the most that any has added to that since the last tick
         self._excused_s = 0.0  # the part of this round that `excuse` has taken out of `_round_s`
         self._silence = _Gap(longest_s=silence_s)  # in which no worker is known to have got further
         self._sleep = _Gap(longest_s=sleep_s)  # in which none is known to have computed either
@@ -97,7 +99,8 @@ class Watchdog:
         self._sleep.end()
 
     def next_round(self) -> None:
-        self._round_s = self._excused_s = self._stalled_s = 0.0
+        self._round_s = self._excused_s = self._stalled_s = self._new_core_wait_s = 0.0
+        self._core_waits_s.clear()
 
     def rests(self, members: list[int]) -> None:
         """The job is held between two rounds. It stalls only if a member stops answering, as in a copy that hangs."""
@@ -133,6 +136,8 @@ class Watchdog:
 
     def answered(self, task: int, answer: Blocked | Listening) -> None:
         if isinstance(answer, Listening):
+            added_s = answer.core_wait_s - self._core_waits_s.get(task, 0.0)
+            self._core_waits_s[task], self._new_core_wait_s = answer.core_wait_s, max(self._new_core_wait_s, added_s)
             if answer.working:
                 self._got_further()
             else:
@@ -150,13 +155,13 @@ class Watchdog:
     ) -> Deadlock | Stall | bool:
         """Returns a deadlock or a stall if there is one, and otherwise whether to send a probe numbered `probe_id`.
 
-        `share` is the part of the time since the last tick for which each worker was guaranteed a core. The rest never
-        counts towards a stall.
+        Waiting for a core never counts towards a stall. Of other time only `share` does, for a job that has shrunk.
         """
         passed_s, self._ticked = min(now - self._ticked, LONGEST_TICK_S), now
         young = not self._round_s  # the round began since the last tick, perhaps only just
         self._round_s += passed_s
-        self._stalled_s += passed_s * min(share, 1.0) * (now >= self._awaits_store_until)
+        counted_s = passed_s * (now >= self._awaits_store_until) - self._new_core_wait_s
+        self._stalled_s, self._new_core_wait_s = max(self._stalled_s + counted_s * share, 0.0), 0.0
         self._quiet_s += passed_s
         self._silence.present_s += passed_s
         self._sleep.present_s += passed_s
@@ -193,6 +198,6 @@ class Watchdog:
         elif counts:  # a probe with a late answer proves nothing either way
             self._before, self._still_s = counts, 0.0
         self.probe_id += 1
-        quiet = self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1])
+        quiet = self._quiet_s >= min(max(2 * iteration_s, QUIET_S[0]), QUIET_S[1], self._stall_s)
         # Only probes renew the members' leases within a round, so a long round is probed even if it is not quiet.
         return not young and (quiet or self._round_s >= LEASE_RENEWAL_S)
