@@ -93,15 +93,14 @@ def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.Tes
 
 @pytest.fixture(scope="session", autouse=True)
 def _own_ports() -> None:
-    """A service that a test has killed needs its port back, so parallel tests draw from separate ranges."""
-    from ebbtide.cluster import ports
-    from ebbtide.store.servers import plan
+    """A stopped service needs its port back, so parallel tests and their commands draw from separate ranges."""
+    from ebbtide.base.port_range import PORTS_VARIABLE, USUAL_PORTS
 
     index = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
     count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
-    for module in ports, plan:
-        share = len(module.FREE_PORTS) // count
-        module.FREE_PORTS = module.FREE_PORTS[index % count * share :][:share]
+    share = len(USUAL_PORTS) // count
+    own = USUAL_PORTS[index % count * share :][:share]
+    os.environ[PORTS_VARIABLE] = f"{own[0]}-{own[-1]}"
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -18,6 +18,7 @@ from pathlib import Path
 
 import pytest
 
+from ebbtide.base.port_range import PORTS_VARIABLE
 from ebbtide.cloud.slurm.spec import SlurmSpec
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.processes import identify
@@ -77,7 +78,7 @@ class LocalSlurm:
         self.environment = {"PATH": PATH, "SLURM_CONF": str(self.conf), "HOME": str(self.home), "LANG": "C.UTF-8"}
         (folder / "tmp").mkdir()
         (folder / "tmp").chmod(0o1777)
-        self.environment["TMPDIR"] = str(folder / "tmp")
+        self.environment |= {"TMPDIR": str(folder / "tmp"), PORTS_VARIABLE: os.environ.get(PORTS_VARIABLE, "")}
         script = "\n".join(["hostname localhost", *_opening_mounts(folder / "view"), 'exec "$@"'])
         self._inside = ["unshare", "--mount", "--uts", "sh", "-ec", script, "sh"]
         ids = f"--reuid={USER.pw_uid}", f"--regid={USER.pw_gid}"

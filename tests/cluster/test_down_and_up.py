@@ -1,8 +1,11 @@
 """What may happen around `down` and `up`: late requests, a port that was taken, an earlier release that still runs."""
 
+import itertools
 import json
+import os
 import socket
 from contextlib import ExitStack
+from unittest import mock
 
 import pytest
 from msgspec import structs
@@ -10,10 +13,12 @@ from msgspec import structs
 import ebbtide
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client import RefusedError
-from ebbtide.cluster import ClusterError, shutdown, up
+from ebbtide.cluster import Cluster, ClusterConfig, ClusterError, attach, shutdown, up
 from ebbtide.cluster.cluster import configure
+from ebbtide.cluster.processes import identify
+from ebbtide.store.servers.plan import planned_ports
 from ebbtide.transport import handshake
-from tests.conftest import eventually
+from tests.conftest import eventually, run_command
 
 
 class Counter(ebbtide.Job):
@@ -86,6 +91,49 @@ def test_up_draws_new_ports_for_those_that_were_taken(start_cluster):
         with up(cluster.config) as again, again.client() as client:
             assert client.result(job) == 3
             assert client.wait(client.submit(Counter, {"iterations": 2}).id, 100).state == "completed"
+
+
+@pytest.mark.parametrize(("place", "lets_go"), [(0, False), (0, True), (1, False), (2, True)])
+def test_up_gets_past_a_port_that_is_taken_after_it_has_looked(start_cluster, monkeypatch, place, lets_go):
+    """The places are those of the cloud, and of the controller's API and links."""
+    cluster = start_cluster()
+    with cluster.client() as client:
+        job = client.wait(client.submit(Counter, {"iterations": 3}).id, 100).id
+    cluster.down()
+    start, port, starts = Cluster.start, cluster.deployment.ports[place], itertools.count()
+
+    def start_beside_another(self, report):
+        if next(starts) == 0:
+            others.enter_context(socket.create_server(("127.0.0.1", port)))
+        try:
+            start(self, report)
+        finally:
+            if lets_go:
+                others.close()
+
+    monkeypatch.setattr(Cluster, "start", start_beside_another)
+    with ExitStack() as others, up(cluster.config) as again, again.client() as client:
+        assert (again.deployment.ports[place] == port) == lets_go and client.result(job) == 3
+        assert client.wait(client.submit(Counter, {"iterations": 2}).id, 100).state == "completed"
+
+
+def test_up_does_not_take_another_programs_port_for_a_service_that_is_ready(tmp_path):
+    cloud = configure(ClusterConfig(str(tmp_path / "cluster"))).service("cloud")
+    cloud._record_process(os.getppid())  # a live process that has yet to bind
+    with socket.create_server(("127.0.0.1", port := int(cloud.address.rpartition(":")[2]))):
+        assert not cloud.process.listens_on(port) and identify(os.getpid()).listens_on(port)
+        with mock.patch("ebbtide.cluster.cluster.READY_S", 0), pytest.raises(ClusterError, match="cloud was not ready"):
+            attach(tmp_path / "cluster")._await_ready(cloud, [cloud])
+
+
+def test_a_command_draws_all_its_ports_from_the_range_in_its_environment(tmp_path, monkeypatch):
+    (tmp_path / "cluster.toml").write_text('directory = "cluster"\nreplicated = true')
+    monkeypatch.setenv("EBBTIDE_PORTS", "7000-7199")
+    run_command("configure", "cluster.toml", cwd=tmp_path)
+    ports = attach(tmp_path / "cluster").deployment.ports + planned_ports(tmp_path / "cluster/services")
+    assert len(set(ports)) == len(ports) and set(ports) < set(range(7000, 7200))
+    monkeypatch.setenv("EBBTIDE_PORTS", "7000")
+    assert "a first and a last port" in run_command("configure", "cluster.toml", cwd=tmp_path, status=1).stderr
 
 
 def test_chosen_ports_change_only_while_the_cluster_is_down_and_a_taken_one_is_named(start_cluster):

@@ -166,7 +166,7 @@ def test_a_recycled_pid_is_left_alone(tmp_path):
     assert stranger.returncode == 0
 
 
-def test_a_taken_port_is_named_and_nothing_is_left_running(tmp_path, monkeypatch):
+def test_a_port_that_is_taken_at_each_try_is_named_and_nothing_is_left_running(tmp_path, monkeypatch):
     cluster = configure(ClusterConfig(str(tmp_path / "cluster")))
     monkeypatch.setattr("ebbtide.cluster.ports.is_free", lambda port: True)  # it is taken just after `up` has looked
     port = int(cluster.service("controller-0").address.rpartition(":")[2])

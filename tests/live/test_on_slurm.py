@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from ebbtide.client import Client
-from ebbtide.cluster import ports
 from ebbtide.cluster.services import list_services
 from tests.cloud.local_slurm import USER, local_slurm
 from tests.conftest import eventually
@@ -37,10 +36,8 @@ def slurm():
 @pytest.fixture
 def client(slurm):
     (slurm.home / "cluster.toml").write_text(CLUSTER_FILE)
-    # The command line, with this test's range of ports.
-    script = f"import ebbtide.cluster.ports as p, ebbtide.cli.main as m; p.FREE_PORTS = {ports.FREE_PORTS}; m.main()"
     try:
-        slurm.run("python", "-c", script, "up", "cluster.toml", user=True)
+        slurm.run("python", "-m", "ebbtide", "up", "cluster.toml", user=True)
         with Client.connect(slurm.home / ".ebbtide") as connected:
             yield connected
     finally:

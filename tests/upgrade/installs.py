@@ -14,12 +14,19 @@ import venv
 from functools import partial
 from pathlib import Path
 
+from ebbtide.base.port_range import port_ranges
 from ebbtide.cluster import attach
 from tests.snapshot.hosts import DOCKER, deny
 
 ROOT = Path(__file__).parents[2]
 FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES, CURRENT = "ed243df4", "b21e84fa", "current"
 PIP = [sys.executable, "-m", "pip", "--quiet"]
+# Earlier releases do not read the variable that keeps parallel tests off each other's ports.
+WITH_OWN_PORTS = """
+import runpy, ebbtide.cluster.ports, ebbtide.store.servers.plan
+ebbtide.store.servers.plan.FREE_PORTS, ebbtide.cluster.ports.FREE_PORTS = {}, {}
+runpy.run_module("ebbtide", run_name="__main__", alter_sys=True)
+"""
 
 
 def build_wheel(release, tmp_path_factory):
@@ -53,8 +60,9 @@ class Install:
         subprocess.run([*PIP, "install", "--no-deps", "--upgrade", "--target", self.packages, wheel], check=True)
 
     def ebbtide(self, *words, cwd, is_plain=False):
+        start = ["-c", WITH_OWN_PORTS.format(*port_ranges())] if words[0] == "up" else ["-m", "ebbtide"]
         done = subprocess.run(
-            [self.folder / "bin/python", "-m", "ebbtide", *map(str, words)],
+            [self.folder / "bin/python", *start, *map(str, words)],
             cwd=cwd,
             stdin=subprocess.DEVNULL,
             capture_output=True,

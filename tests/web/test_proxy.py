@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from ebbtide.client import Client, ClientError, RefusedError, UnreachableError
 from ebbtide.client.access import read_access
+from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import SETTINGS
 from ebbtide.transport.authority import Authority
 from tests.conftest import eventually, run_command
@@ -20,11 +21,6 @@ from tests.web.test_pages import TALLY
 
 NGINX = shutil.which("nginx", path=f"{os.defpath}:/usr/sbin")
 pytestmark = pytest.mark.skipif(not NGINX, reason="it needs Debian's nginx-light")
-
-
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
 
 
 @pytest.fixture
@@ -46,7 +42,7 @@ def upstream(cluster, request):
 @pytest.fixture
 def proxied(cluster, upstream, tmp_path_factory):
     """A client file. The first address leads to no controller, and the second to the leader."""
-    folder, port, access = tmp_path_factory.mktemp("proxy"), free_port(), read_access(cluster.directory)
+    folder, port, access = tmp_path_factory.mktemp("proxy"), choose_ports(None, 1)[0], read_access(cluster.directory)
     authority = Authority.create()
     identity = authority.issue("proxy", ["127.0.0.1"])
     (folder / "hpc.pem").write_text(identity.cert_pem)

@@ -1,6 +1,8 @@
 """Starts, finds and stops a whole deployment."""
 
+import errno
 import math
+import os
 import socket
 import time
 import urllib.parse
@@ -36,7 +38,7 @@ from ebbtide.transport import handshake
 READY_S = 90.0  # without progress
 CHECKING_S = 20.0  # how long `up` waits for a Garage node that answers already, and is still checking its disk
 POLL_S = 0.05
-PORT_TRIES = 3
+PORT_TRIES = 5
 
 ShowProgress = Callable[[str], None]
 _CLOUD_ANSWERS_S = 2.0
@@ -190,9 +192,9 @@ class Cluster(Handle):
     def _await_ready(self, service: Service, watched: list[Service], answering_from: float = math.inf) -> None:
         """From the time `answering_from`, it is enough for a store member to answer."""
         if service.kind == "controller":
-            self._await(lambda: self.health(service) is not None, watched, service)
+            self._await(lambda: self.health(service) is not None and _has_its_port(service), watched, service)
         elif service.kind in ("cloud", "roster"):
-            self._await(lambda: _listens(service), watched, service)
+            self._await(lambda: _listens(service) and _has_its_port(service), watched, service)
         elif service.kind in ("etcd", "garage"):
             status = MemberStatus(False, "")
 
@@ -253,6 +255,11 @@ class Cluster(Handle):
             time.sleep(POLL_S)
 
 
+def _has_its_port(service: Service) -> bool:
+    process = service.process
+    return process is not None and process.listens_on(urllib.parse.urlsplit(service.address or "").port or 0)
+
+
 def _listens(service: Service) -> bool:
     url = urllib.parse.urlsplit(service.address or "")
     try:
@@ -288,21 +295,25 @@ def up(config: ClusterConfig, report: ShowProgress = _quiet) -> Cluster:
         try:
             return _start(cluster, report)
         except ClusterError as error:
-            if not new or cluster.config.spread:
-                raise
-            # A port that was free when chosen may be taken before its service binds it. Nothing is stored yet.
+            # Only a service's own bind shows that a port is free. Ports can move while every service is stopped.
             tries_left -= 1
-            if not tries_left or not _has_lost_a_port(cluster):
-                raise ClusterError(
-                    f"{error}. To start afresh with other settings: {erase_command(cluster.directory)}"
-                ) from None
-            cluster.down(erase=True)
+            is_stopped = not any(service.running for service in cluster.services())
+            if tries_left and is_stopped and _has_lost_a_port(cluster, error):
+                if new:  # nothing is stored yet, and a new etcd cannot move
+                    cluster.down(erase=True)
+            elif new and not cluster.config.spread:
+                afresh = f"To start afresh with other settings: {erase_command(cluster.directory)}"
+                raise ClusterError(f"{error}. {afresh}") from None
+            else:
+                raise
 
 
-def _has_lost_a_port(cluster: Cluster) -> bool:
+def _has_lost_a_port(cluster: Cluster, error: ClusterError) -> bool:
+    """The other program may have let go of the port since, and then only the service's last words show the cause."""
     from ebbtide.cluster.layout import taken_store_ports
 
-    return bool(taken_store_ports(cluster.config)) or not all(map(is_free, cluster.deployment.ports))
+    is_named = os.strerror(errno.EADDRINUSE).lower() in str(error).lower()
+    return is_named or bool(taken_store_ports(cluster.config)) or not all(map(is_free, cluster.deployment.ports))
 
 
 def _require_servers(config: ClusterConfig) -> None:

@@ -5,10 +5,8 @@ import socket
 from collections.abc import Sequence
 from itertools import islice
 
+from ebbtide.base.port_range import port_ranges
 from ebbtide.cluster.errors import ClusterError
-
-# Below the range that Linux gives to outgoing connections, one of which could take a stopped service's port.
-FREE_PORTS = range(21_000, 32_000)  # the stores draw theirs from below, before any of these is bound
 
 
 def is_free(port: int) -> bool:
@@ -23,7 +21,11 @@ def choose_ports(first: int | None, count: int, earlier: Sequence[int] = ()) -> 
     """Those from `first` on, or else free ones. Each `earlier` port that is still free keeps its place."""
     if first:
         return list(range(first, first + count))
-    shuffled = random.SystemRandom().sample(FREE_PORTS, len(FREE_PORTS))
+    try:
+        _, ports = port_ranges()
+    except ValueError as error:
+        raise ClusterError(str(error)) from None
+    shuffled = random.SystemRandom().sample(ports, len(ports))
     drawn = list(islice((port for port in shuffled if port not in earlier and is_free(port)), count))
     if len(drawn) < count:
         raise ClusterError("found no free ports on this host; set `first_port`")

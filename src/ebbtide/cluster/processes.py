@@ -36,6 +36,16 @@ class Process(Struct, frozen=True):
         except ProcessLookupError:
             return None
 
+    def listens_on(self, port: int) -> bool:
+        """Whether this very process does. That the port answers may be due to another program which has taken it."""
+        try:
+            sockets = psutil.Process(self.pid).net_connections("tcp")
+        except psutil.NoSuchProcess:
+            return False
+        except psutil.AccessDenied:  # another user has started it, and has seen to that
+            return True
+        return any(one.status == psutil.CONN_LISTEN and one.laddr[1] == port for one in sockets)
+
     def send(self, number: signal.Signals) -> None:
         """Does nothing if the process has gone."""
         with self._pinned() as descriptor, contextlib.suppress(ProcessLookupError):

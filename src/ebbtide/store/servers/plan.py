@@ -16,6 +16,7 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec import Struct, structs
 
+from ebbtide.base.port_range import port_ranges
 from ebbtide.store import disk
 from ebbtide.store.blobs import S3Spec
 from ebbtide.store.records import EtcdSpec
@@ -37,8 +38,6 @@ _PLAN = "stores.json"
 _AUTHORITY = "stores-authority.json"  # the stores have their own, so that no job's certificate can open one
 PORTS_PER_HOST = 6
 LOOPBACK = ("127.0.0.1",) * MEMBERS
-# Below the range that Linux uses for outgoing connections, which could take a port while its member is down.
-FREE_PORTS = range(10_000, 21_000)
 
 S = TypeVar("S", bound=MemberSettings)
 
@@ -282,8 +281,8 @@ def check_hosts(hosts: Sequence[str], first_port: int | None) -> None:
 
 def _free_ports(hosts: int, planned: Collection[int] = ()) -> int:
     """The first of enough ports in a row. The `planned` ones look free while their members are stopped."""
-    count = hosts * PORTS_PER_HOST
-    firsts = [first for first in FREE_PORTS[:-count:count] if not any(0 <= port - first < count for port in planned)]
+    (ports, _), count = port_ranges(), hosts * PORTS_PER_HOST
+    firsts = [first for first in ports[:-count:count] if not any(0 <= port - first < count for port in planned)]
     for first in random.SystemRandom().sample(firsts, len(firsts)):
         with contextlib.suppress(OSError), contextlib.ExitStack() as held:
             for port in range(first, first + count):
