@@ -4,10 +4,13 @@ It starts tasks as an agent does, from one template for each pretend host. Its s
 """
 
 import asyncio
+import os
 import random
 import signal
 import socket
 import sys
+from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -37,6 +40,7 @@ from ebbtide.transport.link import Link, Server
 from ebbtide.transport.network import Network
 
 LOOPBACK = "127.0.0.1"
+PAUSE_S = 1.1  # which changes even a time in whole seconds
 BASE = -1  # A task's process has the task's number. The template of host h has BASE - 1 - h.
 _DEFAULTS = {field.name: field.default for field in msgspec.structs.fields(Settings)}
 _decode_report = msgspec.msgpack.Decoder(JobReport).decode
@@ -76,6 +80,8 @@ class Site:
         self._heartbeat()
         if request.disturbance:
             self._disturb_later(request.disturbance.gap_s, request.disturbance.easing)
+        if request.pause_every_s:
+            self._loop.call_later(request.pause_every_s, self._pause_ranks, request.pause_every_s)
 
     def on_message(self, number: int, message: channel.ChildMessage) -> None:
         match message:
@@ -144,6 +150,12 @@ class Site:
 
         self._loop.call_later(gap_s * random.uniform(0.5, 1.5), disturb)
 
+    def _pause_ranks(self, every_s: float) -> None:
+        ranks = [pid for task in self._pids.values() if task for pid in linux.with_descendants(task) if pid != task]
+        _signal(ranks, signal.SIGSTOP)
+        self._loop.call_later(PAUSE_S, _signal, ranks, signal.SIGCONT)
+        self._loop.call_later(every_s + PAUSE_S * bool(ranks), self._pause_ranks, every_s)
+
     def _direct(self, directive: Directive | None = None) -> None:
         order = self._conductor.coordinator
         if link := self._links.get(target_name(order.term, order.task)):
@@ -164,6 +176,12 @@ class Site:
         if news != self._told and not (summary.is_over and self._pids):  # the tasks' last output comes first
             self._told = news
             self._caller.send(news)
+
+
+def _signal(pids: Iterable[int], number: signal.Signals) -> None:
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
 
 
 async def _serve(request: Request, folder: Path, caller: socket.socket, base: Base, lifeline: int) -> None:

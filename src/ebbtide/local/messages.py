@@ -26,6 +26,7 @@ class Request(Struct, frozen=True):
     hosts: int = 1
     disturbance: Disturbance | None = None
     environment: dict[str, str] | None = None  # as in `LaunchSpec`; by default the caller's, less its credentials
+    pause_every_s: float | None = None  # the ranks are stopped so often, to find the lines that show a time
 
 
 class Summary(Struct, tag=True):
