@@ -224,3 +224,4 @@ def test_a_second_random_name_in_a_wide_folder_is_offered_as_a_pattern(tmp_path,
     with pytest.raises(CannotGoOn) as stop:
         fence.refuse(setup, f"{tmp_path}/solver.k2Xa")
     assert shlex.split(str(stop.value).split("`")[-2])[-1] == f"{tmp_path}/{offered}"
+    assert ("put * in place of the part that varies" in str(stop.value)) == ("*" not in offered)
