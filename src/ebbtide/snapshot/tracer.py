@@ -289,7 +289,7 @@ class Tracer:
         if code == _BUS_ADRERR and (tell := self.tree.setup.on_map_fault):
             for area in procfs.areas(task.tid):
                 if area.start <= address < area.end and area.permissions[1::2] == "ws":
-                    tell(area.name)
+                    tell(self.tree.view.from_kernel(area.name))
 
     def _hold(self, task: Task) -> None:
         """A thread within the vdso must first leave it, since the vdso's code differs from kernel to kernel."""
