@@ -67,11 +67,12 @@ def test_the_record_of_a_job_that_had_lost_a_variable_still_decodes(world: World
 def test_a_job_that_an_older_release_failed_for_hidden_state_is_resumed_from_setup(world: World) -> None:
     job = world.start(2)
     world.until(lambda: world.status(job).iteration == 7)
+    assert world.status(job).saved
     world.coordinator(job).failed = "hidden state: self.t would differ"
     world.until(lambda: world.status(job).state == "failed")
     world.commands.resume(world.now, world.key(), job)
     world.until(lambda: world.status(job).state == "running")
-    assert world.coordinator(job).directive.restore is None
+    assert world.coordinator(job).directive.restore is None and world.status(job).saved is None
 
 
 def test_lines_that_an_older_release_logged_give_way_to_those_of_the_repeat(world: World) -> None:

@@ -22,7 +22,7 @@ class Counts(ebbtide.Job):
     def step(self, block, state):
         state["total"] += next(self.numbers)
         block.emit([state["total"], os.getpid()])
-        time.sleep(0.02 * os.path.exists(self.brake))
+        time.sleep(0.02 * os.path.exists(self.brake) + 0.5 * os.path.exists(self.brake + ".hard"))
         with open("log.txt", "a") as log:
             print(block.index, block.iteration, file=log)
         block.Barrier()
@@ -48,13 +48,15 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
         for path in globbed(cluster.directory, f"checkpoints/jobs/{job}*/written/*"):
             path.unlink()
         injector.record("damage_checkpoint", time.time(), None, jobs=[job])
+        saved = client.job(job).saved
+        (hard_brake := tmp_path / "brake.hard").touch()
         client.resume(job)
         anew = eventually(lambda: [one for one in injector.recorded("controller", "term") if one["restore"] is None])
         attempt = anew[-1]["term"]
         assert client.job(job).rollbacks == 2  # one for each of its checkpoints
-        assert client.state(job, 0)["total"] > sum(range(100))
+        assert client.job(job).saved == saved and client.state(job, 0)["total"] > sum(range(100))
 
-        eventually(
+        saves = eventually(
             lambda: [
                 one
                 for kind in ("saved", "resaved")
@@ -65,9 +67,10 @@ def test_a_kill_during_a_replay_neither_doubles_nor_replaces_published_output(st
         worker = next(task for task in client.seats(job) if task.role == "worker")
         assert injector.task("kill_worker", job, worker)
         eventually(lambda: client.job(job).term > attempt)
+        assert saves[0]["iteration"] < 100 and client.job(job).iteration < 100  # so the kill has hit the replay
         assert client.outputs(job)[: len(published)] == published
 
-        brake.unlink()
+        brake.unlink(), hard_brake.unlink()
         assert client.wait(job, 120).state == "completed" and client.result(job) == sum(range(4000))
         assert client.job(job).rollbacks == 3
         outputs = client.outputs(job)

@@ -11,7 +11,6 @@ import subprocess
 import sys
 import tempfile
 import traceback
-from collections import Counter
 from contextlib import suppress
 from itertools import count
 from pathlib import Path
@@ -67,8 +66,12 @@ def shown(top):
     return {str(path.relative_to(top)): describe(path) for path in walk(top) if ".ebbtide-kept" not in path.parts}
 
 
+def files(top):
+    return {(path, path.read_bytes()) for path in walk(top) if stat.S_ISREG(path.lstat().st_mode)}
+
+
 def contents(top):
-    return Counter(path.read_bytes() for path in walk(top) if stat.S_ISREG(path.lstat().st_mode))
+    return {data for _, data in files(top)}
 
 
 def sync_until_killed(rig, occasion, calls):
@@ -95,7 +98,8 @@ def one_run(top, seed):
     for _ in range(14):
         change([case], draw, far, b"user")
     subprocess.run(["cp", "-a", case, plain], check=True)
-    rig, users, strangers = Rig(case, "*.ignored"), set(contents(case)), shown(far)
+    rig, users, strangers = Rig(case, "*.ignored"), contents(case), shown(far)
+    named = files(case)  # each name under which the user has ever put some contents
     history = [[]]  # of each checkpoint, the seeds of the job's changes so far
     subprocess.run(["cp", "-a", case, top / "first"], check=True)
     for occasion in ["save"] * 5 + ["stop"]:
@@ -110,15 +114,19 @@ def one_run(top, seed):
             change([rig.copy, plain], random.Random(one), far, b"job")
         rig.save()
         for _ in range(2 * meddles):
-            before = contents(case)
+            before = files(case)
             change([case], draw, far, b"user")
-            after = contents(case)  # what the user has deleted may live on under a name of the job's, and go with that
-            users = users - (before - after).keys() | (after.keys() - before.keys())
+            named |= (after := files(case)) - before
+            # What the user has deleted is given up, unless it is still under a name that the user gave it, or is kept.
+            # As with no Ebbtide, a job may go on to remove a further name that it has made for the same file itself.
+            held = {data for path, data in after if (path, data) in named or ".ebbtide-kept" in path.parts}
+            given_up = {data for _, data in before - after} - held
+            users = users - given_up | {data for _, data in after} - {data for _, data in before}
         for _ in range(2 * is_killed):
             sync_until_killed(rig, occasion, draw.randrange(40))
-            assert users <= contents(case).keys(), "a user's bytes went with a sync that was killed"
+            assert users <= contents(case), "a user's bytes went with a sync that was killed"
         outcome = rig.sync(occasion)
-        assert users <= contents(case).keys(), "a user's bytes are gone"
+        assert users <= contents(case), "a user's bytes are gone"
         assert shown(far) == strangers, "a link was followed"
         assert meddles or (outcome.failures, outcome.waiting, shown(case)) == ([], [], shown(plain))
     rig.sync("fetch")
@@ -134,6 +142,10 @@ def test_a_folder_follows_its_job_and_keeps_all_of_the_users(tmp_path, first):
     for seed in range(first, first + 100):
         (top := tmp_path.resolve() / str(seed)).mkdir()
         one_run(top, seed)
+
+
+def test_a_job_may_remove_its_own_link_to_a_file_that_the_user_has_deleted(tmp_path):
+    one_run(tmp_path.resolve(), 3211)
 
 
 if __name__ == "__main__":

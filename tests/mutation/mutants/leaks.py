@@ -119,11 +119,7 @@ MUTANTS = [
         "finished-kept",
         "With no controller, a job that has ended keeps no machine on",
         SCENARIOS + "with_no_controller_a_job_keeps_its_machines_while_it_iterates_and_no_longer",
-        (
-            FAILURES,
-            "current is None:\n            return False",
-            'current is None:\n            return attempt.phase == "finishing"',
-        ),
+        (FAILURES, "return is_storing and attempt.limit.renews_leases", "return attempt.limit.renews_leases"),
     ),
     mutant(
         "unbegun-kept",
