@@ -24,7 +24,6 @@ from tests.agent.rig import Rig
 from tests.sim.tasks import published
 
 BUSY = f"{Path(__file__).with_name('jobs.py')}:Busy"
-LOPSIDED = f"{Path(__file__).with_name('jobs.py')}:Lopsided"
 BRAKED = f"{Path(__file__).with_name('jobs.py')}:Braked"
 
 

@@ -100,7 +100,7 @@ class Meter:
         return {
             rank: Reading(
                 self._accounts[rank].cpu_s,
-                sum(map(linux.queued_s, resident.pids())),
+                sum(map(linux.queued_s, self._computing_threads(resident))),
                 resident.ports.fabric.counters().wait_cpu_s,
             )
             for rank, resident in self._residents.items()
@@ -162,6 +162,9 @@ class Meter:
         """Where a Python job's ranks are, of those that wait neither for another rank nor for a core."""
         running = (resident.hooks for resident in self._residents.values() if resident.is_computing)
         return [position for hooks in running if hooks and not hooks.is_sleeping and (position := hooks.position)]
+
+    def _computing_threads(self, resident: Resident) -> list[int]:
+        return resident.process.threads() if resident.process and self._threads > 1 else resident.pids()
 
     def _take_busy_s(self, resident: Resident, counters: Counters) -> float:
         """The rank's processor time since the last call, unless it has done next to nothing but wait."""

@@ -1,7 +1,7 @@
 """A worker's part in the job's placements: its ranks' listeners, and its hold on the machine's segment."""
 
 import socket
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import ExitStack
 
 import msgspec
@@ -69,14 +69,6 @@ class Placements:
         """Whether the order has every rank where the placement in force has it."""
         places = self._segment.placement.places if self._segment and self._is_in_force else []
         return [place.worker for place in places] == list(order.owners)
-
-    def ranks_here(self) -> int:
-        """How many of the job's ranks the latest placement has on this machine."""
-        return self._segment.rank_count if self._segment else 0
-
-    def let_roam(self, ranks: Iterable[int], cpu: int, may_roam: bool) -> None:
-        if self._segment:
-            self._segment.let_roam(ranks, cpu, may_roam)
 
     def leave(self) -> None:
         """The ranks are being drained, so one that arrives now must wait for the next placement."""

@@ -1,4 +1,4 @@
-"""Keeps a restored rank to its worker's cores, and follows a rank's limits on processor time."""
+"""Keeps a rank to its worker's cores, and follows a rank's limits on processor time."""
 
 import os
 import resource
@@ -10,31 +10,28 @@ from functools import partial
 
 from ebbtide.snapshot import cpu_time, limits
 from ebbtide.snapshot.ptrace import Task, as_int
-from ebbtide.snapshot.seccomp import Test, When, has_any
+from ebbtide.snapshot.seccomp import ALWAYS, Test, When
 from ebbtide.snapshot.tree import Tree
-from ebbtide.snapshot.x86_64 import STUB_MARK, Registers
+from ebbtide.snapshot.x86_64 import Registers
 
-_CPU_SET_BYTES, _LARGEST_SET_BYTES = 128, 1024
+_LARGEST_SET_BYTES = 1024
 _LOOK_EVERY_S = 0.2
 LIMIT_STOPS: dict[str, When] = {
     "setrlimit": [[Test(0, [resource.RLIMIT_CPU])]],
     "prlimit64": [[Test(1, [resource.RLIMIT_CPU])]],
 }
+STOPS: dict[str, When] = {"sched_setaffinity": ALWAYS}
 
 
-def stops(tree: Tree) -> dict[str, When]:
-    """The message library moves its own thread among cores that the worker allows. Older ones do so with no mark."""
-    unmarked = [[Test(3, [STUB_MARK], negated=True)]] if tree.marks_its_readings else []
-    return {"sched_setaffinity": [[has_any(0, 0xFFFFFFFF)], [Test(1, [_CPU_SET_BYTES], negated=True)], *unmarked]}
-
-
-def on_binding(task: Task, registers: Registers) -> None:
-    # OpenMP binds each new thread to one of the cores that it found at its start.
+def on_binding(tree: Tree, task: Task, registers: Registers) -> None:
+    """OpenMP binds each new thread to a core that it found at its start, and solvers go by their local rank."""
     size = min(max(as_int(registers.arguments[1]), 0), _LARGEST_SET_BYTES)
     wanted = int.from_bytes(task.read(registers.arguments[2], size), "little")
-    if wanted & ~(allowed := sum(1 << core for core in os.sched_getaffinity(0))):
+    allowed = sum(1 << core for core in os.sched_getaffinity(0))
+    given = (wanted & allowed if tree.setup.may_divide_cores else 0) or allowed
+    if wanted and wanted != given:
         at = registers.below_stack(size := (allowed.bit_length() + 63) // 64 * 8)
-        task.write_anywhere(at, (wanted & allowed or allowed).to_bytes(size, "little"))
+        task.write_anywhere(at, given.to_bytes(size, "little"))
         task.change_arguments(registers, {1: size, 2: at})
 
 

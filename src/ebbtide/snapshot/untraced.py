@@ -28,7 +28,7 @@ _KILL_EVERY_S, _KILLS = 0.02, 50  # what outlasts these, such as another user's 
 
 class Untraced:
     def __init__(self, setup: Setup, command: Command, on_process_end: Callable[[int, int], None]) -> None:
-        self._setup, self._command, self._on_process_end = setup, command, on_process_end
+        self.setup, self._command, self._on_process_end = setup, command, on_process_end
         self.pid = self._parent = 0
         self._stopped: set[int] = set()
         self._is_killed = False
@@ -63,7 +63,7 @@ class Untraced:
                 os.kill(target, number)
 
     def _run(self) -> None:
-        setup = self._setup
+        setup = self.setup
         try:
             parent, reports = self._start()
         except (OSError, subprocess.SubprocessError) as error:
@@ -89,7 +89,7 @@ class Untraced:
         self.gone.set_result(None)
 
     def _start(self) -> tuple[subprocess.Popen[bytes], BinaryIO]:
-        setup, command = self._setup, self._command
+        setup, command = self.setup, self._command
         home.make(setup.home)
         if setup.cores:
             os.sched_setaffinity(0, setup.cores)
@@ -118,7 +118,7 @@ class Untraced:
             os.umask(self._command.umask)
         if self._command.stack_bytes is not None:
             limits.set_stack(0, self._command.stack_bytes)
-        given = self._setup.given
+        given = self.setup.given
         copies = {number: fcntl.fcntl(given[number], fcntl.F_DUPFD, max(given) + 1) for number in given}
         for descriptor in linux.open_descriptors():
             os.set_inheritable(descriptor, False)

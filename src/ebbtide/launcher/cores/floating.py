@@ -14,17 +14,35 @@ class Reading(NamedTuple):
     """One rank's totals so far."""
 
     cpu_s: float
-    queued_s: float
+    queued_s: float  # summed over its threads, if its job has asked for several
     spun_s: float = 0.0  # the part of `cpu_s` in which it only waited
+
+
+class Use(NamedTuple):
+    """A worker's ranks together, between two readings."""
+
+    used_s: float
+    spun_s: float  # the part of that in which they waited, on a CPU that nobody else wanted
+    hindered_s: float  # how much sooner they would have got this far on one core of their own
+
+
+def use_between(earlier: dict[int, Reading], later: dict[int, Reading]) -> Use:
+    used_s = spun_s = longest_s = 0.0
+    for rank, reading in later.items():
+        before = earlier.get(rank, reading)
+        cpu_s, queued_s = reading.cpu_s - before.cpu_s, max(reading.queued_s - before.queued_s, 0.0)
+        used_s, longest_s = used_s + cpu_s, max(longest_s, cpu_s + queued_s)
+        spun_s += min(max(reading.spun_s - before.spun_s - queued_s, 0.0), cpu_s)
+    return Use(used_s, spun_s, max(longest_s - used_s, 0.0))
 
 
 class Floating:
     """One worker's accounts of its floating ranks. It has no clock or timer."""
 
-    def __init__(self, table: CoreTable, place: int) -> None:
-        self._table, self._place = table, place
+    def __init__(self, table: CoreTable, place: int, threads: int = 1) -> None:
+        self._table, self._place, self._threads = table, place, threads
         self._readings: dict[int, Reading] = {}
-        self.hindered_s = 0.0  # how much sooner the ranks would have got this far on a core of their own
+        self.hindered_s = 0.0  # so far
 
     def begin(self, readings: dict[int, Reading]) -> None:
         self._readings = readings
@@ -34,14 +52,9 @@ class Floating:
 
         The job's slack falls as its ranks wait, so a job that is starved in a long iteration soon weighs more.
         """
-        used_s = spun_s = longest_s = 0.0
-        for rank, reading in readings.items():
-            before = self._readings.get(rank, reading)
-            cpu_s, queued_s = reading.cpu_s - before.cpu_s, max(reading.queued_s - before.queued_s, 0.0)
-            used_s, longest_s = used_s + cpu_s, max(longest_s, cpu_s + queued_s)
-            # A rank that had to queue was not spinning on a CPU that nobody wanted.
-            spun_s += min(max(reading.spun_s - before.spun_s - queued_s, 0.0), cpu_s)
-        table, place, hindered_s = self._table, self._place, max(longest_s - used_s, 0.0)
+        table, place = self._table, self._place
+        used_s, spun_s, hindered_s = use_between(self._readings, readings)
+        hindered_s /= self._threads
         self._readings, self.hindered_s = readings, self.hindered_s + hindered_s
         table.taken_s[place] += used_s + serving_s - spun_s
         table.spun_s[place] += spun_s
