@@ -1,5 +1,5 @@
 """Scaling policies, which recommend the workers and cores that one job should have.
 
-`policy.py` defines the interface, `adaptive.py` is the default, and `rivals.py` has the policies that it is measured
-against. `priority.py` turns a granted claim into the job's place in each machine's queue for cores.
+`policy.py` defines the interface, and `rivals.py` has the policies that the default is measured against. The default is
+`adaptive.py`, with its moving average and its two thresholds in `thresholds.py`.
 """

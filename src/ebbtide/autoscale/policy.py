@@ -1,7 +1,7 @@
 """The interface of a policy: the `Situation` that it is told, and the `Recommendation` that it makes."""
 
 import math
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from msgspec import Struct
 
@@ -11,6 +11,14 @@ from ebbtide.model.load import Load
 
 PEAK_MEMORY = 2.2  # times the ranks' memory, while it is copied for a checkpoint
 LEAST_SHARE = 1 / 16  # of a core for each worker, which bounds the processes of a machine
+MOST_CORES = 1.25  # times its fixed size: what a job may be given while it catches up
+
+
+class MachinesLoad(NamedTuple):
+    """The mean over one job's machines. See `thresholds.py`."""
+
+    load: float
+    upper: float
 
 
 class Situation(Struct, frozen=True):
@@ -23,13 +31,19 @@ class Situation(Struct, frozen=True):
     asked: int  # the size last recommended for, or on its way
     boot_s: float  # measured: about the longest that a machine takes to come
     slot_memory_bytes: int = 0  # a machine's memory for the slots of one worker; 0 if unknown
-    claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
+    need: float | None = None  # as last recorded, if it shares cores; None if each worker has a whole one
+    machines_load: MachinesLoad | None = None  # if it shares
+    ranks: int = 0
+    machine_cores: int = 1  # of a typical machine
+    speed: float = 1.0  # policy seconds to a real one
     round_trip_s: float = 0.0  # measured: between two machines
     ending_s: float = 0.0  # what storing a large job's final states is expected to take
     reserved_bytes: int = 0  # for all of its ranks, however little they take so far
     may_lend: bool = True  # false if each worker takes several slots
-    is_uneven: bool = False  # measured: the machines differ much in speed, so spreading a job wastes the faster ones
-    has_idle_priority: bool = False  # every machine can confine a job to the time that its others leave idle
+
+    @property
+    def has_spare_ranks(self) -> bool:
+        return self.ranks >= 2 * self.limits.workers
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)
@@ -43,25 +57,29 @@ class Situation(Struct, frozen=True):
         slots = load.whole_bytes / self.slot_memory_bytes if self.slot_memory_bytes else 0.0
         return self.clamp(math.ceil(max(slots, min(PEAK_MEMORY * slots, self.limits.workers))))
 
+    def memory_share(self, load: Load, workers: int) -> float:
+        """The part of a slot that each of this many workers ties up with its memory."""
+        ranks_bytes = PEAK_MEMORY * max(load.whole_bytes, self.reserved_bytes)
+        own_bytes = max(load.worker_bytes - ranks_bytes / load.size, 0.0)
+        return min(max((own_bytes + ranks_bytes / workers) / (self.slot_memory_bytes or math.inf), LEAST_SHARE), 1.0)
+
 
 class Sharing(Struct, frozen=True):
-    """What a job that shares cores with other jobs asks of the allocator."""
+    """What a job that shares cores with other jobs asks of the allocator. All are for its workers together."""
 
-    claim: float  # cores, for all of its workers together
+    cores: float  # the room that it is to be given: its need, over its upper threshold
+    need: float  # the cores with which it just keeps pace
+    use: float  # the cores that it has lately used
     least_share: float = LEAST_SHARE  # the part of a core, and of its memory, that each worker ties up even while idle
-    spread: float = 1.0  # the most workers that it wants on one machine, for each of that machine's cores
-    serial_part: float = 0.0  # of the claim is used by its serial phases,
-    serial_machine: str = ""  # which run here
-    memory_bound: bool = False  # it is best kept apart from other jobs that are
-    stays_together: bool = False  # spreading would slow it, so it is packed like a job with whole cores,
-    may_lodge: bool = False  # but it can afford to give its machines up, and run in the time that others leave idle
-    yields: bool = False  # it lodges, and can afford to run only in idle time, whatever its claim
-    needs_home: bool = False  # it lodges, and can no longer afford to
+    is_packed: bool = False  # its messages are too many to cross the network, so it is kept on few machines
+    has_spare_ranks: bool = False
 
-    @property
-    def is_undemanding(self) -> bool:
-        """Whether it can do with less than its claim, so that no machine need be held for that."""
-        return self.yields and self.may_lodge
+    @classmethod
+    def as_recorded(cls, need: float | None, workers: int) -> "Sharing | None":
+        """For a job of which only the record is known. It is given some room to spare, and is not spread."""
+        if not (need and workers):
+            return None
+        return cls(min(1.1 * need, workers), need, need, min(need / workers, 1.0), is_packed=True)
 
 
 class Recommendation(Struct, frozen=True):
@@ -74,6 +92,7 @@ class Recommendation(Struct, frozen=True):
     lower: float = 0.0
     slack_s: float = 0.0  # the job with the least comes first
     avoid: list[str] = []  # slow machines that the job would like to leave
+    probes_s: dict[str, float] = {}  # as in `Load`
     # What a move would cost it. Unless that is 0, the pool seldom moves it to save money while its slack cannot pay.
     pause_s: float = 0.0
     sharing: Sharing | None = None  # None asks for a whole core for each worker

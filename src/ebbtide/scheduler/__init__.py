@@ -14,7 +14,7 @@ Terms that the modules share:
     fixed size   the number of workers that a job's owner asked for
     width        the slots that each of a job's workers takes; a job with several for each never shares cores
     whole cores  each worker of the job has a core to itself; otherwise the job *shares* cores with other jobs
-    claim        the cores that a sharing job is guaranteed, over all of its workers
+    need         the cores with which a sharing job just keeps pace; it is given *room* for somewhat more
     slack        the time that a job could still lose, and yet be on time
     handoff      the move from one assignment of workers to the next; the job's coordinator may decline it
     arithmetic   a machine's floating-point fingerprint; a job uses machines of only one, so that its bits never change

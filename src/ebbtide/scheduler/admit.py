@@ -107,7 +107,7 @@ def within_quota(
     for n in sorted(pins, key=lambda n: demands[n].submitted_at):
         demand, more = demands[n], demands[n].cores - owed[n]
         if more > unused + ROUNDING:
-            wanted[n] = max(has[n], demand.regains * demand.width) if has[n] and demand.claim is None else owed[n]
+            wanted[n] = max(has[n], demand.regains * demand.width) if has[n] and demand.need is None else owed[n]
         # A pin that waits only for lent cores keeps others from borrowing them again.
         if more <= unreserved + ROUNDING:
             owed[n], unreserved, unused = demand.cores, unreserved - more, unused - more
@@ -153,7 +153,7 @@ def _usable(demand: Demand, share: float, wanted: float, slots: int) -> float:
     """How much of its share a job can put to use, in a pool of so many slots."""
     if demand.stage is not Stage.RUNNING:
         return 0.0 if share > slots or (demand.stage is Stage.NEW and share < wanted) else share
-    if demand.exact and demand.claim is None and share < wanted:
+    if demand.exact and demand.need is None and share < wanted:
         return min(share, max(demand.granted, demand.regains * demand.width))
     return share
 

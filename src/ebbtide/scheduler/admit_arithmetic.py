@@ -178,8 +178,8 @@ class _MixedPass:
         self._room[kind] -= min(max(size - kept, 0), room) * share
         reason = self._explain(demand, kind, kept + room, search)
         self.match.waits.append(Wait(demand.job, Cause.ARITHMETIC, demand.size, reason))
-        claim = min(demand.cores, max(size * share, demand.granted))
-        sharing = demand.sharing and structs.replace(demand.sharing, claim=claim)
+        cores = min(demand.cores, max(size * share, demand.granted))
+        sharing = demand.sharing and structs.replace(demand.sharing, cores=cores)
         return structs.replace(demand, arithmetic=kind, size=size, sharing=sharing) if size else None
 
     def _search(self, demand: Demand, kind: Fingerprint, short: bool) -> _Search | None:

@@ -1,9 +1,10 @@
-"""The allocator: one pass decides where each job's workers go, what it may claim, and which machines to hold.
+"""The allocator: one pass decides where each job's workers go, and which machines to hold.
 
  admit        which jobs run, on which arithmetic, and with how many cores      admit, admit_*
+ measure      what work costs on each machine                                   machine_costs
  consolidate  which machines are to be emptied                                  consolidate
- place        where workers go, and which of them move                          place, place_*
- claim        how far claims can rise                                           claim
+ place        where workers go, and which of them must move                     place, place_*
+ level        which workers move from full machines to idle ones                level
  provision    which machines are released, and how many are launched            provision
 
 The steps read the machines from a `supply.Supply`, and record their changes in an `occupancy.Occupancy`. A pass does
@@ -16,14 +17,14 @@ from collections.abc import Container, Sequence
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
-from ebbtide.scheduler.claim import SHORT_PART, claim_of, raise_claims, with_few_cuts
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
 from ebbtide.scheduler.effort import Effort
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
+from ebbtide.scheduler.level import Leveller
+from ebbtide.scheduler.machine_costs import MachineCosts, MachineTimes
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.place import Placement
-from ebbtide.scheduler.place_balancer import Balancer
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.provision import Need, Provisioner
 from ebbtide.scheduler.sizes import Sizes
@@ -31,9 +32,10 @@ from ebbtide.scheduler.supply import SlowMachineReports, Supply
 from ebbtide.scheduler.tenant import Tenant
 from ebbtide.scheduler.vain_waits import VainWaits
 
-BALANCE_EVERY_S = 3.0
-SWAP_ROOM_S = 120.0  # the pool keeps room for swaps for this long after one has lacked it
-GATHER_AFTER_S = 30.0  # by then, most new jobs have begun to share
+LEVEL_EVERY_S = 3.0
+LEAST_CHANGE = 0.1  # of a job's need, for that to be recorded anew
+MOST_RECORDED = 50  # such changes in one pass, since each is a write to the record store
+SHORT_FILL = 1.1  # a job whose machines are this much fuller than they should be is listed as waiting
 
 
 class Allocator:
@@ -45,21 +47,26 @@ class Allocator:
         self._handoffs = HandoffHistory()
         self._consolidator = Consolidator(self._handoffs)
         self._provisioner = Provisioner()
+        self._costs = MachineCosts()
         self._effort = Effort()
         self._vain_waits = VainWaits()
         self._waits: list[Wait] = []  # of the last pass's placement
-        self._balanced_at = self._lacked_room_at = -math.inf
+        self._levelled_at = -math.inf
         self._retried: set[str] = set()  # see `Supply`
-        self._held_back: set[str] = set()  # jobs whose machines had no room for their claims in the last pass
 
-    def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand]) -> Plan:
-        return finish(self.planning(now, ledger, demands))
+    def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand], times: MachineTimes | None = None) -> Plan:
+        return finish(self.planning(now, ledger, demands, times=times))
 
     def planning(
-        self, now: float, ledger: Ledger, demands: Sequence[Demand], only_recoveries: bool = False
+        self,
+        now: float,
+        ledger: Ledger,
+        demands: Sequence[Demand],
+        only_recoveries: bool = False,
+        times: MachineTimes | None = None,
     ) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
-        demands, pausing = self._vain_waits.pause(now, with_few_cuts(demands))
+        demands, pausing = self._vain_waits.pause(now, demands)
         sizes = Sizes(ledger)
         match = self._matching.match(now, ledger, sizes, demands)
         freeing, stuck = self._handoffs.update(now, demands)
@@ -76,11 +83,12 @@ class Allocator:
         admitted = {demand.job for demand in match.jobs}
         others = (Tenant(d, d.cores) for d in demands if d.job not in admitted and d.held)
         occupancy = Occupancy([*tenants, *others], self._effort)
+        self._costs.update(now, times or {}, supply.up, occupancy, tenants)
+        occupancy.apply_costs(self._costs.costs)
         self._effort.begin_pass()
         yield
 
-        swaps_wait = now - self._lacked_room_at < SWAP_ROOM_S
-        need = Need(supply, match, allowed, stuck, gathering, swaps_wait, occupancy)
+        need = Need(supply, match, allowed, stuck, gathering, occupancy)
         if self._provisioner.is_adding_for_blocked_jobs or only_recoveries:
             self._consolidator.cancel()
         else:
@@ -90,27 +98,27 @@ class Allocator:
         too_small = dict.fromkeys(supply.small_hosts.to_release(occupancy.occupied), "no waiting worker fits on it")
         closed = too_small | dict.fromkeys(leaving, why) | supply.avoided()
 
-        for tenant in (tenant for tenant in tenants if tenant.sharing.may_lodge):
-            tenant.is_packed = not tenant.is_scattered(supply.slots) and closed.keys().isdisjoint(tenant.workers)
         placement = Placement(supply, occupancy, closed, tenants, match.mixed)
-        may_balance = yield from placement.run(only_recoveries)
+        may_level = yield from placement.run(only_recoveries)
         restarted = (t for t in tenants if t.demand.stage is Stage.RECOVERING and not t.demand.may_be_at_fault)
         self._retried = supply.barred & self._retried.union(*(t.workers.keys() & t.demand.barred for t in restarted))
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted
-        is_due = now - self._balanced_at >= BALANCE_EVERY_S or any(t.reasons and not t.whole for t in tenants)
-        if may_balance and is_due:
-            self._balanced_at = now
-            yield from self._balance(supply, occupancy, tenants)
+        is_due = now - self._levelled_at >= LEVEL_EVERY_S or any(t.reasons and not t.whole for t in tenants)
+        if may_level and is_due:
+            self._levelled_at = now
+            has_surplus = need.spare > 0 or need.idle() >= supply.slots
+            yield from Leveller(supply, occupancy, self._handoffs, self._costs, has_surplus).run(tenants)
+            plan.loads = occupancy.loads(tenants)
 
-        not_yet_raised = raise_claims(tenants, occupancy, ledger.machines)
-        yield
-        self._held_back = set()
+        held_back: set[str] = set()
         for tenant in (tenant for tenant in tenants if tenant.workers):
-            claim = claim_of(tenant, occupancy, ledger.machines)
-            _add_to_plan(plan, tenant, claim, supply, closed)
-            if claim is not None and tenant.demand.job not in not_yet_raised:
-                self._note_shortfall(plan, tenant, claim, supply)
+            is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant))
+            _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
+            if not is_whole and (missing := _shortfall(tenant, occupancy)) is not None:
+                plan.waits.append(supply.explain(tenant, tenant.size, missing, 0.0, 0.0, "more for its workers"))
+                if missing and tenant.awaits_whole_cores and not tenant.demand.busy:
+                    held_back.add(tenant.demand.job)
             yield
 
         _blame_caps(plan, tenants, caps, match.queue.is_handing_over)
@@ -121,7 +129,7 @@ class Allocator:
         empty = {machine: why for machine, why in closed.items() if machine not in used}
         plan.leaving = {*leaving, *empty}
         queued, stranded = placement.queued, placement.stranded
-        self._provisioner.provision(plan, supply, need, empty, leaving, queued, stranded, self._held_back)
+        self._provisioner.provision(plan, supply, need, empty, leaving, queued, stranded, held_back)
         return plan
 
     def _all_waits(self, placement: Placement, tenants: Sequence[Tenant]) -> list[Wait]:
@@ -131,75 +139,25 @@ class Allocator:
         self._waits = placement.waits + [wait for wait in self._waits if wait.job in unanswered]
         return self._waits
 
-    def _note_shortfall(self, plan: Plan, tenant: Tenant, claim: float, supply: Supply) -> None:
-        """Lists a job as waiting if its claim is well short, or if it still shares though it wants whole cores."""
-        demand = tenant.demand
-        if tenant.sharing.needs_home and tenant.is_scattered(supply.slots):
-            self._held_back.add(demand.job)
-        if demand.sharing and (claim >= SHORT_PART * demand.cores or demand.sharing.is_undemanding):
-            return
-        may_have = min(tenant.cores, tenant.size)
-        is_held_back = claim < SHORT_PART * may_have or (not demand.sharing and may_have == tenant.size)
-        if is_held_back and not demand.busy:
-            self._held_back.add(demand.job)
-        if tenant.size == demand.size:  # or it is listed already, as waiting for workers
-            missing = max(may_have - claim, tenant.least) if is_held_back else 0.0
-            plan.waits.append(supply.explain(tenant, demand.size, missing, 0.0, 0.0, "more to raise its claim"))
 
-    def _balance(self, supply: Supply, occupancy: Occupancy, tenants: Sequence[Tenant]) -> Work[None]:
-        """Evens out the machines. The jobs that were moved longest ago are moved first."""
-        now, handoffs = supply.now, self._handoffs
-        sharers = [t for t in tenants if not t.whole and t.demand.stage is Stage.RUNNING]
-        # A job loses time while it has far too many workers on one machine, or while a machine has more claims
-        # than cores. So it moves even without slack.
-        overbooked = set(filter(occupancy.is_overbooked, occupancy.cores))
-        squeezed = {t.demand.job for t in sharers if not overbooked.isdisjoint(t.workers)}
-        # A job that stays together gets its room from its guests. It moves only if it has none that could.
-        packed = _staying_in_one_piece(sharers, occupancy, supply.slots)
-        pressed = [t for t in packed if t.demand.job in self._held_back or t.demand.job in squeezed]
-        crowded = {m for t in pressed for m in t.workers if occupancy.planned[m] > occupancy.cores.get(m, math.inf)}
-        guests = {t for t in sharers if t not in packed or t.is_scattered(supply.slots)} if crowded else set()
-        guestless = crowded.difference(*(t.workers for t in guests))
-
-        def may_move(tenant: Tenant) -> bool:
-            if tenant in packed:
-                return not (crowded if tenant in guests else guestless).isdisjoint(tenant.workers)
-            must = tenant.reasons or tenant.demand.job in squeezed or not crowded.isdisjoint(tenant.workers)
-            return bool(must) or handoffs.affordable(now, tenant.demand) or occupancy.is_concentrated(tenant)
-
-        movable = [tenant for tenant in sharers if not tenant.demand.busy and may_move(tenant)]
-        movable.sort(key=lambda tenant: handoffs.still_since[tenant.demand.job])
-        shared = set().union(*(tenant.workers for tenant in sharers))
-        # A suspect machine is not replaced, so jobs that lack cores must use it.
-        shunned = supply.barred.union(supply.slow) if self._held_back else supply.last_resort
-        scattered = [tenant for tenant in tenants if self._is_scattered(tenant, supply)]
-        for kind in sorted({tenant.demand.arithmetic for tenant in (*movable, *scattered) if not tenant.whole}):
-            machines = [machine for machine in occupancy.open[kind] if machine not in shunned]
-            alike = [tenant for tenant in movable if tenant.demand.arithmetic == kind]
-            balancer = Balancer(occupancy, machines, alike, shared)
-            yield from balancer.gather_all([tenant for tenant in scattered if tenant.demand.arithmetic == kind])
-            yield from balancer.run(self._held_back | squeezed)
-            if balancer.lacks_room:
-                self._lacked_room_at = now
-
-    def _is_scattered(self, tenant: Tenant, supply: Supply) -> bool:
-        """Whether a job that is to be packed has for a while been on far more machines than it needs."""
-        demand = tenant.demand
-        if not tenant.is_packed or demand.busy or demand.anchored or demand.stage is not Stage.RUNNING:
-            return False
-        is_settled = supply.now - self._handoffs.still_since[demand.job] >= GATHER_AFTER_S
-        return (is_settled or tenant.sharing.needs_home) and tenant.is_scattered(supply.slots)
+def _need_to_record(plan: Plan, tenant: Tenant) -> float:
+    recorded, need = tenant.demand.need, max(tenant.sharing.need, tenant.least * tenant.size)
+    if recorded is None or tenant.reasons:
+        return need
+    return need if abs(need - recorded) > LEAST_CHANGE * recorded and len(plan.needs) < MOST_RECORDED else recorded
 
 
-def _staying_in_one_piece(sharers: Sequence[Tenant], occupancy: Occupancy, slots: int) -> set[Tenant]:
-    """Packed jobs, and those that only lodgers keep from whole cores. Split up, they would crowd other hosts out."""
-    lodgings = {m for t in sharers if t.sharing.stays_together and t.is_scattered(slots) for m in t.workers}
-
-    def will_fit(tenant: Tenant) -> bool:
-        others = tenant.workers.keys() - lodgings
-        return all(occupancy.planned[m] <= occupancy.cores.get(m, 0) + ROUNDING for m in others)
-
-    return {t for t in sharers if t.is_packed or (not t.demand.sharing and not t.is_scattered(slots) and will_fit(t))}
+def _shortfall(tenant: Tenant, occupancy: Occupancy) -> float | None:
+    """The cores that a job that shares is waiting for, if it waits. They are 0 if it is not allowed them."""
+    demand = tenant.demand
+    if tenant.size != demand.size:  # it is listed already, as waiting for workers
+        return None
+    lacking = tenant.cores * (1 - 1 / max(occupancy.fill(tenant), 1.0))
+    if tenant.awaits_whole_cores:
+        return max(lacking, tenant.least) if tenant.cores >= demand.size else 0.0
+    if lacking > max(tenant.cores * (1 - 1 / SHORT_FILL), tenant.wants):
+        return lacking
+    return 0.0 if tenant.cores * SHORT_FILL < demand.cores else None
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float], is_handing_over: bool) -> None:
@@ -218,7 +176,7 @@ def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float], i
             plan.waits[place] = Wait(wait.job, Cause.OWNER_QUOTA, wait.size, reason)
 
 
-def _add_to_plan(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply, closed: dict[str, str]) -> None:
+def _add_to_plan(plan: Plan, tenant: Tenant, need: float | None, supply: Supply, closed: dict[str, str]) -> None:
     """Adds to the plan whatever has changed for one job."""
     demand, workers = tenant.demand, tenant.workers
     present = demand.coordinator if demand.stage is Stage.RUNNING else None
@@ -230,9 +188,9 @@ def _add_to_plan(plan: Plan, tenant: Tenant, claim: float | None, supply: Supply
             tenant.reasons.append(f"its coordinator leaves {present}: {closed[present or '']}")
         if tenant.reasons:
             reason = "; ".join(tenant.reasons)
-            plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, claim, demand.width))
-    if not tenant.reasons and claim != demand.claim:
-        plan.claims[demand.job] = claim
+            plan.grants.append(Grant(demand.job, workers, coordinator, reason, demand.arithmetic, need, demand.width))
+    if not tenant.reasons and need != demand.need:
+        plan.needs[demand.job] = need
 
 
 def _coordinator_machine(

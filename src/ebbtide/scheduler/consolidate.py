@@ -21,7 +21,6 @@ QUICKEST_EMPTYING_S = 4.0
 SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number that may go
 MOST_EMPTYING = 250  # machines with workers that are tried in one pass. More would only wait for their moves.
 WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
-PAUSES_OF_SLACK = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer
 PAUSES_APART = 100.0  # a job with less slack is moved once in this many pauses, which costs it 1% of its time
 # Once this many machines could go, and the idle cores are this part of those that jobs want, a job that is behind by
 # more than a pause, and by more than `FAR_BEHIND_S`, is moved too. One that is less behind usually catches up.
@@ -51,7 +50,7 @@ class HandoffHistory:
         self.still_since = {d.job: self.still_since.get(d.job, now) for d in demands if not d.busy}
         freeing = stuck = 0
         for demand in demands:
-            if demand.claim is None and (extra := (sum(demand.held.values()) - demand.size) * demand.width) > 0:
+            if demand.need is None and (extra := (sum(demand.held.values()) - demand.size) * demand.width) > 0:
                 if now - self._busy_since.get(demand.job, now) > STUCK_S:
                     stuck += extra
                 else:
@@ -60,9 +59,12 @@ class HandoffHistory:
 
     def affordable(self, now: float, demand: Demand) -> bool:
         """Whether the job may be moved merely to save money or to even out the machines."""
-        if demand.slack_s >= PAUSES_OF_SLACK * demand.pause_s:
-            return True
-        return now - self.still_since.get(demand.job, now) >= PAUSES_APART * demand.pause_s
+        can_catch_up = demand.sharing is not None and demand.sharing.has_spare_ranks
+        apart_s = PAUSES_APART * demand.pause_s / (2 if can_catch_up else 1)
+        return demand.has_slack_to_move or self.still_s(now, demand) >= apart_s
+
+    def still_s(self, now: float, demand: Demand) -> float:
+        return now - self.still_since.get(demand.job, now)
 
 
 class Consolidator:
@@ -93,7 +95,7 @@ class Consolidator:
         is_wasteful = idle >= WASTEFUL_MACHINES * supply.slots and idle >= WASTEFUL_IDLE * need.wanted
         for demand in (tenant.demand for tenant in tenants):
             # Sharing jobs leave only small gaps, so a job that is packed would end up on many machines.
-            is_packed = demand.sharing is None or (demand.sharing.stays_together and not demand.sharing.may_lodge)
+            is_packed = demand.sharing is None or demand.sharing.is_packed
             stays = demand.anchored or (is_packed and need.shared >= 2 * supply.slots)
             is_late_anyway = demand.slack_s <= -max(demand.pause_s, FAR_BEHIND_S)
             if stays or not (self._history.affordable(now, demand) or (is_wasteful and is_late_anyway)):
@@ -107,7 +109,7 @@ class Consolidator:
         ranked = [
             (
                 machine not in chosen,
-                occupancy.planned[machine] * WORKER_MOVE_SLOT_S + left * supply.up[machine].slots,
+                occupancy.at_usual_cost(machine) * WORKER_MOVE_SLOT_S + left * supply.up[machine].slots,
                 machine,
             )
             for machine, left in left_s.items()
@@ -122,12 +124,11 @@ def _can_be_emptied(
     """The first machines, of `idle` slots at most, whose workers all fit in the gaps that the others have."""
     if not candidates:
         return []
-    shares: dict[str, list[float]] = {machine: [] for machine in candidates}
+    # Each worker's share, and how much of that must fit. One that shares may overfill a machine by half of itself.
+    shares: dict[str, list[tuple[float, float]]] = {machine: [] for machine in candidates}
     for tenant in tenants:
         for machine in shares.keys() & tenant.workers.keys():
-            shares[machine] += [tenant.wants] * tenant.workers[machine]
-            if machine == tenant.sharing.serial_machine:  # its serial phases go along with one of them
-                shares[machine][-1] = min(tenant.wants * (1 + tenant.serial), 1.0)
+            shares[machine] += [(tenant.wants, tenant.wants / (1 if tenant.whole else 2))] * tenant.workers[machine]
     planned = occupancy.planned.copy()
     cores = {machine.id: machine.slots for machine in supply.usable() if machine.id not in supply.slow}
     by_kind = {
@@ -143,8 +144,8 @@ def _can_be_emptied(
         workers = sorted(shares[machine], reverse=True)
         emptiest = islice(filter(machine.__ne__, chain.from_iterable(vacancies.groups(0.0))), len(workers))
         heap = sorted((planned[other] - cores[other], other) for other in emptiest)
-        for share in workers:
-            if not heap or heap[0][0] + share > ROUNDING:
+        for share, firm in workers:
+            if not heap or heap[0][0] + firm > ROUNDING:
                 break
             heapq.heapreplace(heap, (heap[0][0] + share, heap[0][1]))
         else:

@@ -10,10 +10,9 @@ from collections.abc import Iterator, Sequence
 from ebbtide.scheduler.tenant import Tenant
 
 MOST_EFFORT = 80_000
-MOST_CLAIMS = 250  # that a pass cuts, and again that it raises, of jobs that get no grant
 LEAST_PART = 0.125  # of that: what a step may use when the steps before it have used everything
-# The cost of changing a count of workers, trying a swap, searching an index, and granting one worker.
-SHIFT, SWAP, SEARCH, GRANT = 3, 12, 30, 6
+# The cost of changing a count of workers, searching an index, and granting one worker.
+SHIFT, SEARCH, GRANT = 3, 30, 6
 
 
 class Effort:

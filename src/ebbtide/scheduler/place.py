@@ -10,11 +10,11 @@ Where a pass cannot reach every job (see `effort`), those that recover, leave a 
 import bisect
 import math
 from collections.abc import Sequence
-from itertools import accumulate, chain, islice
+from itertools import accumulate
 
 from ebbtide.base.work import Work
 from ebbtide.scheduler.ledger_records import Machine
-from ebbtide.scheduler.occupancy import OVERBOOKING, Occupancy
+from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.place_gaps import GapJoiner
 from ebbtide.scheduler.place_picker import Picker
 from ebbtide.scheduler.plan import ROUNDING, Stage, Wait
@@ -39,13 +39,11 @@ class Placement:
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
         self.is_urgent = False  # jobs that have to leave a machine were not all reached
-        self._effort = occupancy.effort
+        self._effort, self._emptied = occupancy.effort, closed.keys() - supply.avoided().keys()
         # A new job waits for machines of its own only if they come soon. A mixed pool adds none while it has the cores.
         is_slow = any(supply.now - first.launched_at > supply.ledger.settings.boot_s for first in supply.in_queue[:1])
         may_wait = not is_slow and (supply.coming or not (supply.is_full or is_mixed))
-        hosts = (t for t in tenants if t.is_packed and not t.whole) if may_wait else ()
-        homes = {machine for host in hosts for machine in host.workers}
-        self._picker = Picker(occupancy, supply.last_resort, homes)
+        self._picker = Picker(occupancy, supply.last_resort, bool(may_wait))
 
     def run(self, only_recoveries: bool = False) -> Work[bool]:
         """Returns False if it stopped early, in which case the free cores are owed to jobs that it did not reach."""
@@ -152,7 +150,7 @@ class Placement:
         least, supply = _least(tenant), self._supply
         # A lost machine fills the quota for a moment yet. Room that a wide job gave up then might never come back.
         most = supply.quota_slots if tenant.demand.width > 1 and not supply.obstacle else supply.cores + supply.coming
-        is_hopeless = supply.is_full and least * tenant.has > most
+        is_hopeless = supply.is_full and least * tenant.wants > most
         self.stranded += self._wait(tenant, least, keep=0 if is_hopeless else least, size=least)
 
     def _start_urgent(self, new: list[Tenant]) -> list[Tenant] | None:
@@ -183,8 +181,7 @@ class Placement:
         rooms, demand = self._rooms_to_run(tenant, tenant.demand.size), tenant.demand
         is_short = sum(rooms.values()) < demand.size
         if is_short and demand.sharing and demand.cores <= self._occupancy.free(demand.arithmetic):
-            # Its cores are there, but in fractions. So it starts with less, and its claim rises as far as it can.
-            tenant.has = max(tenant.has / 2, tenant.least)
+            # Its cores are there, but in fractions. So it is squeezed in, and the machines are then levelled.
             rooms = self._rooms_to_run(tenant, demand.size, wanted=False)
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)
@@ -197,7 +194,7 @@ class Placement:
         return self._picker.rooms(tenant, count, wanted, barred=self._supply.slow.keys() & tenant.demand.barred)
 
     def _grow(self, tenant: Tenant) -> None:
-        """Adds workers. A sharing job divides its claim among them; any other job needs a free core for each."""
+        """Adds workers. A sharing job divides its cores among them; any other job needs a free core for each."""
         demand, size, supply = tenant.demand, tenant.size, self._supply
         goal, exact = tenant.allowed, demand.exact
         if exact and tenant.whole and size < demand.regains:
@@ -225,7 +222,7 @@ class Placement:
     def _shrink(self, tenant: Tenant) -> None:
         """Takes workers away. A sharing job that is pinned first waits until the pool has its whole cores."""
         demand = tenant.demand
-        lacking = demand.size - tenant.claim if demand.exact else 0.0
+        lacking = demand.size - demand.granted if demand.exact else 0.0
         if lacking > ROUNDING and tenant.cores < demand.size:
             self._wait(tenant, 0, keep=0)
         elif lacking > ROUNDING and self._occupancy.free(demand.arithmetic) < -ROUNDING:
@@ -246,21 +243,21 @@ class Placement:
             tenant.reasons.append(f"{before} -> {tenant.size} workers{part}: {demand.reason}")
 
     def _reshape(self, tenant: Tenant, size: int) -> None:
-        """Divides a sharing job's whole claim among `size` workers, and moves those whose machines have no room for it.
+        """Divides a sharing job's cores among `size` workers, and moves those whose machines have no room for that.
 
-        Unless all find a place, the job stays as it is, since cores that it gave up might not be had again.
+        Unless all find a place, the job stays as it is.
         """
-        occupancy, machines, demand = self._occupancy, self._supply.ledger.machines, tenant.demand
-        before, claim, is_shrink = dict(tenant.workers), tenant.claim, size < tenant.size
-        most = {m: max(occupancy.granted[m], machines[m].slots * (1 + OVERBOOKING)) for m in before if m in machines}
-        occupancy.divide(tenant, size, min(claim, tenant.cores) if is_shrink else claim)
+        occupancy, demand = self._occupancy, tenant.demand
+        before, is_shrink = dict(tenant.workers), size < tenant.size
+        least_free = {machine: min(occupancy.unplanned(machine), 0.0) for machine in before}
+        occupancy.divide(tenant, size)
         self._picker.thin_out(tenant, tenant.size - size, self._closed)
-        for machine, cores in most.items():
-            while machine in tenant.workers and occupancy.granted[machine] > cores + ROUNDING:
+        for machine in filter(occupancy.cores.__contains__, before):
+            while machine in tenant.workers and occupancy.unplanned(machine) < least_free[machine] - tenant.wants / 2:
                 occupancy.shift(tenant, machine, -1)
         homeless = tenant.placeholder()
         if not self._fill_to(tenant, size):
-            occupancy.restore(tenant, before, claim)
+            occupancy.restore(tenant, before)
             if is_shrink:  # a job that cannot grow is listed by `_grow`
                 is_asked_for, count = demand.exact or tenant.size > demand.limits.max_workers, size - homeless.size
                 self._wait(homeless, count, keep=count if is_asked_for else 0, what=f"to go down to {size} workers")
@@ -269,8 +266,7 @@ class Placement:
         """Adds workers that share, up to a size. Returns whether all find a place."""
         picker, left = self._picker, size - tenant.size
         left = left and picker.take(tenant, left, picker.rooms(tenant, left))
-        left = left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False))
-        return not (left and picker.squeeze(tenant, left))
+        return not (left and picker.take(tenant, left, picker.rooms(tenant, left, wanted=False)))
 
     def _leave(self, tenant: Tenant, machines: list[str]) -> None:
         """Moves a tenant's workers off each of these machines for which there is room elsewhere."""
@@ -281,6 +277,8 @@ class Placement:
             rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
                 rooms = self._rooms_to_run(tenant, count, wanted=False)
+            elif sum(rooms.values()) < count and not tenant.whole and machine in self._emptied:
+                rooms = picker.rooms(tenant, count, wanted=False)  # its cores are there, but in fractions
             # Being split over more machines would slow such a job more than a slow machine does.
             if moves_whole := tenant.is_packed and machine in supply.slow and machine not in supply.barred:
                 rooms = {m: room for m, room in rooms.items() if m in tenant.workers or room >= count}
@@ -292,10 +290,6 @@ class Placement:
                 tenant.reasons.append(
                     f"it gives up {lacking} of its workers: {machine} is preempted, and no slot is free"
                 )
-                if machine == tenant.sharing.serial_machine:  # or its claim there would overbook its other machines
-                    self._occupancy.count(tenant, -1)
-                    tenant.serial = 0.0
-                    self._occupancy.count(tenant, 1)
             else:
                 if machine in supply.draining:
                     self._wait(tenant, count, keep=count, size=tenant.size, what=f"to leave {machine}")
@@ -320,24 +314,29 @@ class Placement:
             return 0.0
         placeholder = tenant.placeholder()
         left = self._picker.take(placeholder, keep, self._picker.rooms(placeholder, keep))
-        if left and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING:
-            self._join_gaps(tenant, left)
+        if (
+            left
+            and left * tenant.wants <= occupancy.free(demand.arithmetic) + ROUNDING
+            and self._join_gaps(tenant, left)
+        ):
+            return 0.0
         if left and self._supply.has_only_hosts_below(demand.width):  # so the jobs behind it go to those
             for machine in [machine for machine, slots in occupancy.cores.items() if slots >= demand.width]:
                 occupancy.overbook(machine, max(occupancy.cores[machine] - occupancy.planned[machine], 0.0))
         return 0.0 if self._supply.may_gain_room else self._cores_for(tenant, left)
 
-    def _join_gaps(self, tenant: Tenant, count: int) -> None:
-        """The cores for these workers are there, but in fractions. So other jobs' workers have to move."""
-        occupancy = self._occupancy
-        if self._supply.is_full and not self._effort.is_used_up:
-            self._effort.spent += len(self._tenants)
-            if GapJoiner(occupancy, tenant, self._tenants, self._closed).make_room(count):
-                return
-        # The balancer then moves those that can afford it.
-        emptiest = chain.from_iterable(occupancy.vacancies(tenant.demand.arithmetic).groups(0.0))
-        for machine in list(islice(emptiest, count)):
-            occupancy.overbook(machine, tenant.wants)
+    def _join_gaps(self, tenant: Tenant, count: int) -> bool:
+        """The cores for these workers are there, but in fractions. So other jobs' workers have to move.
+
+        While a machine could be added instead, only those move that share and have the slack for it.
+        """
+        if self._effort.is_used_up:
+            return False
+        self._effort.spent += len(self._tenants)
+        movers = [t for t in self._tenants if self._supply.is_full or (not t.whole and t.demand.has_slack_to_move)]
+        if not (self._supply.is_full or (movers and tenant.demand.stage is Stage.NEW and not self._supply.coming)):
+            return False
+        return GapJoiner(self._occupancy, tenant, movers, self._closed).make_room(count) and not self._supply.is_full
 
     def _cores_for(self, tenant: Tenant, workers: int) -> float:
         """The cores of new machines that so many workers take, with the fractions that they cannot use."""

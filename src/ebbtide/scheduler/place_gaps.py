@@ -1,7 +1,7 @@
-"""Part of placement: joins free fractions of cores into room for a waiting job, where no machine can be added for it.
+"""Part of placement: joins free fractions of cores into room for a waiting job.
 
-Workers of jobs that share are moved, whatever their slack and however that crowds them. No size or claim changes.
-Workers with whole cores are moved for wider ones, unless their policy moves nothing.
+Workers of jobs that share are moved. Workers with whole cores are moved for wider ones, unless their policy moves
+nothing. No job's size changes.
 """
 
 from collections.abc import Container, Sequence
@@ -55,8 +55,7 @@ class GapJoiner:
 
         occupancy.effort.spent += len(self._movable) // 4
         for tenant in self._movable:
-            stays = bool(tenant.serial) and machine == tenant.sharing.serial_machine
-            while tenant.workers.get(machine, 0) > stays and not is_clear() and (to := self._gap_for(tenant, machine)):
+            while machine in tenant.workers and not is_clear() and (to := self._gap_for(tenant, machine)):
                 self._move(tenant, machine, to)
                 self._moves.append((tenant, machine, to))
         if not is_clear():
@@ -66,8 +65,7 @@ class GapJoiner:
     def _gap_for(self, tenant: Tenant, source: str) -> str | None:
         """The fullest other machine that has room for one of the tenant's workers."""
         groups = list(self._occupancy.candidates(tenant, wanted=True))
-        # A worker that went back to where its serial phases last ran would weigh more there than is counted here.
-        unfit = (source, *tenant.demand.barred, None if tenant.serial else tenant.sharing.serial_machine)
+        unfit = (source, *tenant.demand.barred)
         fullest = (m for m in chain.from_iterable(reversed(groups)) if m not in unfit and m not in self._closed)
         return next((machine for machine in fullest if self._occupancy.room(tenant, machine)), None)
 

@@ -1,26 +1,25 @@
 """Part of placement: which machines a job's new workers go to, and which workers it gives up.
 
 A job that has whole cores, or that talks often, is packed on few machines, where its messages are cheapest. Any other
-is spread over several, a few workers on each, so that it seldom has to wait for many cores of one machine at once.
+takes only a part of each machine, so that other jobs compute there while it waits.
 """
 
 import heapq
-from collections.abc import Collection, Iterator
-from itertools import chain, islice
+from collections.abc import Collection
 
 from ebbtide.scheduler.occupancy import Occupancy
-from ebbtide.scheduler.plan import Stage
+from ebbtide.scheduler.plan import ROUNDING, Stage
 from ebbtide.scheduler.tenant import Tenant
 
-CHOICE_IF_MEMORY_BOUND = 24  # such a job looks at this many more machines than it needs, to avoid other such jobs
+LEAST_PIECE = 0.5  # of a machine: a new job takes no smaller gap beside jobs that share, unless it fits in that
 
 
 class Picker:
     """Adds workers to tenants, and takes them away. It uses the machines in `last` only when no other has room."""
 
-    def __init__(self, occupancy: Occupancy, last: Collection[str], homes: Collection[str]) -> None:
-        """`homes` are the machines of jobs that stay together. A new job would be scattered over what those lend."""
-        self._occupancy, self._last, self._homes = occupancy, last, homes
+    def __init__(self, occupancy: Occupancy, last: Collection[str], may_wait: bool) -> None:
+        """A new job `may_wait` for larger gaps, since machines can be added soon."""
+        self._occupancy, self._last, self._may_wait = occupancy, last, may_wait
 
     def rooms(
         self, tenant: Tenant, count: int, wanted: bool = True, barred: Collection[str] | None = None
@@ -33,13 +32,15 @@ class Picker:
         """
         occupancy, demand, workers = self._occupancy, tenant.demand, tenant.workers
         barred = demand.barred if barred is None else barred
-        limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count)
+        # Where workers are squeezed in, each should go to another machine.
+        limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count) if wanted else 1
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
-        lacking = count + limit * CHOICE_IF_MEMORY_BOUND * tenant.sharing.memory_bound
-        homes = self._homes if demand.stage is Stage.NEW and tenant.whole else ()
+        lacking, is_choosy = count, self._may_wait and demand.stage is Stage.NEW and tenant.whole
         for group in occupancy.candidates(tenant, wanted):
-            for machine in (machine for machine in group if machine not in homes and machine not in barred):
-                if machine not in workers and (room := occupancy.room(tenant, machine, wanted)):
+            for machine in (machine for machine in group if machine not in workers and machine not in barred):
+                room = occupancy.room(tenant, machine, wanted)
+                is_scrap = is_choosy and room < min(count, LEAST_PIECE * occupancy.cores[machine] / demand.width)
+                if room and not (is_scrap and occupancy.shared[machine] > ROUNDING):
                     rooms[machine] = room
                     if machine not in self._last and (lacking := lacking - min(room, limit)) <= 0:
                         break
@@ -69,21 +70,6 @@ class Picker:
             if machine not in self._last
         }
 
-    def squeeze(self, tenant: Tenant, count: int) -> int:
-        """Adds workers by slightly overbooking the machines with the least granted. Returns how many are left over."""
-        occupancy = self._occupancy
-
-        def fits(machine: str) -> bool:
-            is_usable = machine not in self._last or machine in tenant.workers
-            return is_usable and occupancy.workers_that_fit(tenant, machine) > 0
-
-        def emptiest() -> Iterator[str]:
-            return chain.from_iterable(occupancy.candidates(tenant, wanted=False, overbooking=True))
-
-        while count and (fitting := list(islice(filter(fits, emptiest()), count))):
-            count -= sum(self._add(tenant, machine, 1) for machine in fitting)
-        return count
-
     def give_up(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
         """Drops workers: on machines that are to be emptied, and then where it has the fewest."""
         workers, planned = tenant.workers, self._occupancy.planned
@@ -95,11 +81,10 @@ class Picker:
     def thin_out(self, tenant: Tenant, count: int, closed: Collection[str]) -> None:
         """Drops workers that share, one at a time: on machines that are to be emptied, and then on the fullest."""
         occupancy, workers = self._occupancy, tenant.workers
-        homes = (tenant.demand.coordinator, tenant.sharing.serial_machine)
 
         def rank(machine: str) -> tuple[bool, bool, float, str]:
-            free = occupancy.cores.get(machine, 0) - occupancy.granted[machine]
-            return machine not in closed, workers[machine] == 1 and machine in homes, free, machine
+            is_last_at_home = workers[machine] == 1 and machine == tenant.demand.coordinator
+            return machine not in closed, is_last_at_home, occupancy.unplanned(machine), machine
 
         queue = sorted(map(rank, workers))
         for _ in range(count):
@@ -131,17 +116,18 @@ class Picker:
         return count
 
     def _spread(self, tenant: Tenant, count: int, rooms: dict[str, int]) -> int:
-        """Its own machines first and then the emptiest, up to its limit on each; and only then beyond that."""
-        occupancy, workers = self._occupancy, tenant.workers
-        limit = occupancy.limit(tenant, tenant.size + count)
-        order = sorted(rooms, key=lambda m: (m not in workers, occupancy.effective_fill(tenant, m)))
-        while count and order:
-            for machine in order:
-                added = self._add(tenant, machine, min(count, rooms[machine], limit - workers.get(machine, 0)))
-                rooms[machine] -= added
-                if not (count := count - added):
-                    break
-            order, limit = [machine for machine in order if rooms[machine]], limit + 1
+        """Adds one worker at a time, each to the machine that is best for it then."""
+        occupancy, limit = self._occupancy, self._occupancy.limit(tenant, tenant.size + count)
+
+        def rank(machine: str) -> tuple[bool, float, str]:
+            return tenant.workers.get(machine, 0) >= limit, -occupancy.appeal(tenant, machine), machine
+
+        queue = sorted(rank(machine) for machine, room in rooms.items() if room)
+        while count and queue:
+            machine = heapq.heappop(queue)[-1]
+            count, rooms[machine] = count - self._add(tenant, machine, 1), rooms[machine] - 1
+            if rooms[machine]:
+                heapq.heappush(queue, rank(machine))
         return count
 
     def _add(self, tenant: Tenant, machine: str, count: int) -> int:

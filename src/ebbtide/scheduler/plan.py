@@ -7,10 +7,11 @@ from enum import StrEnum
 from msgspec import Struct, structs
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
-from ebbtide.autoscale.policy import Recommendation, Sharing
+from ebbtide.autoscale.policy import MachinesLoad, Recommendation, Sharing
 from ebbtide.job.spec import Limits
 
 ROUNDING = 1e-6  # cores
+PAUSES_OF_SLACK = 10.0  # the slack that a move to save money asks for: one pause in a hundred is this much longer
 
 Slots = Mapping[str, int]  # from machine to a number of workers, never 0
 
@@ -64,7 +65,7 @@ class Demand(Struct):
 
     The allocator remembers no reservation: cores are taken exactly while some demand lists them. So a job that has
     ended, but whose tasks are not yet freed, is listed as `busy` with size 0. A recovering job holds nothing, and
-    `members` and `claim` say what it had; plan in the same instant as they are freed, and it gets them back.
+    `members` and `need` say what it had; plan in the same instant as they are freed, and it gets them back.
     """
 
     job: str
@@ -78,7 +79,7 @@ class Demand(Struct):
     other_coordinators: Sequence[str] = ()  # the machines of a coordinator that is arriving or leaving
     busy: bool = False  # an assignment is in flight, or the job is starting or ending: its workers stay where they are
     sharing: Sharing | None = None  # None if it wants a whole core for each worker
-    claim: float | None = None  # the cores that it has been granted; None if each worker has a whole one
+    need: float | None = None  # as last recorded, if it shares cores; None if each worker has a whole one
     memory_share: float = 1.0  # of a slot, that each worker takes while it waits for a whole core; all if unknown
     exact: bool = False  # a person asked for `size`: it is granted whole or not at all
     anchored: bool = False  # its policy moves nothing, so it leaves a machine only if that is draining or barred
@@ -91,7 +92,7 @@ class Demand(Struct):
     may_be_at_fault: bool = False  # its processes crash or are killed, so another machine may be no better
     arithmetic: Fingerprint = ""  # it may use only machines with this fingerprint; if empty, any that are alike
     unused_libraries: Sequence[str] = ()  # it may go to machines that differ from its own only in these
-    fallback: Slots = {}  # the workers that it keeps if the assignment in flight is declined; empty if none is
+    probes_s: Mapping[str, float] = {}  # what a fixed computation takes on each of its machines
     size_before_pin: int = 0  # if `size` has yet to be granted: what it starts with where that does not fit the quota
     granted_pin: int = 0  # the last size that a person asked for, and was granted
     regains: int = 0  # though `exact`, it returns to this size in any steps, since no waiting request is about those
@@ -100,12 +101,12 @@ class Demand(Struct):
     kept_quota: float = 0.0  # the cores that stay reserved for it while it wants no workers
     owner_quota: OwnerQuota | None = None
     turn: Turn = Turn()
-    width: int = 1  # the slots of each worker. If there are several, it has neither `sharing` nor a `claim`
+    width: int = 1  # the slots of each worker. If there are several, it has neither `sharing` nor a `need`
 
     @property
     def cores(self) -> float:
         """The cores that it wants."""
-        return min(self.sharing.claim, self.size) if self.sharing else self.size * self.width
+        return min(self.sharing.cores, self.size) if self.sharing else self.size * self.width
 
     @property
     def fixed_cores(self) -> int:
@@ -118,8 +119,10 @@ class Demand(Struct):
 
     @property
     def last_granted(self) -> float:
-        """The cores that it has, or that it had when its attempt failed."""
-        return 0 if self.stage is Stage.NEW else self.claim or sum(self.members.values()) * self.width
+        """The cores that it has, or that it had when its attempt failed. Shared ones count up to its fixed size."""
+        if self.stage is Stage.NEW:
+            return 0
+        return min(self.cores, self.fixed_cores) if self.need else sum(self.members.values()) * self.width
 
     @property
     def reserved(self) -> float:
@@ -138,9 +141,13 @@ class Demand(Struct):
         return max(self.reserved, self.last_granted)
 
     @property
+    def has_slack_to_move(self) -> bool:
+        return self.slack_s >= PAUSES_OF_SLACK * self.pause_s
+
+    @property
     def gives_way(self) -> bool:
         """Whether its workers can be counted on to move, where a wider one needs their slots."""
-        return self.width == 1 and (bool(self.claim) or not (self.anchored or self.immovable))
+        return self.width == 1 and (bool(self.need) or not (self.anchored or self.immovable))
 
     def slots_on(self, machine: str) -> int:
         return self.held.get(machine, 0) * self.width
@@ -162,7 +169,7 @@ class Grant(Struct, frozen=True):
     coordinator: str
     reason: str
     arithmetic: Fingerprint = ""  # of every machine in it
-    claim: float | None = None  # None gives each worker a whole core
+    need: float | None = None  # None gives each worker a whole core
     width: int = 1
 
     @property
@@ -203,7 +210,8 @@ class Plan(Struct):
     """All that one pass of the allocator has decided."""
 
     grants: list[Grant] = []
-    claims: dict[str, float | None] = {}  # new claims of jobs whose workers stay where they are
+    needs: dict[str, float | None] = {}  # to be recorded, for jobs whose workers stay where they are
+    loads: dict[str, MachinesLoad] = {}  # of jobs that share; most passes leave it empty
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
     backfilled: dict[str, Ground] = {}  # new jobs that are admitted ahead of their turn
     preempted: dict[str, str] = {}  # jobs to suspend, each with the job that it makes room for
@@ -229,7 +237,7 @@ def demand_of(
     size: int | None = None,
     anchored: bool = False,
     memory_floor: int = 0,
-    claim: float | None = None,
+    need: float | None = None,
 ) -> Demand:
     """Builds a job's demand from its policy's recommendation, for the controller and the simulator alike.
 
@@ -239,27 +247,27 @@ def demand_of(
     demand = Demand(
         job, limits, stage, submitted_at, limits.workers, members, held, coordinator, other_coordinators, busy
     )
-    demand.reason, demand.anchored, demand.claim = "its fixed size", anchored, claim
+    demand.reason, demand.anchored, demand.need = "its fixed size", anchored, need
     if recommendation is not None:
         demand.slack_s, demand.pause_s, demand.avoid = (
             recommendation.slack_s,
             recommendation.pause_s,
             recommendation.avoid,
         )
-        demand.memory_share = recommendation.memory_share
+        demand.memory_share, demand.probes_s = recommendation.memory_share, recommendation.probes_s
     if size is not None:
         demand.size, demand.exact, demand.reason = size, True, "the size that was asked for"
     elif recommendation is not None:
         demand.size = min(max(recommendation.size, limits.min_workers), limits.max_workers)
         demand.reason, demand.sharing = recommendation.reason, recommendation.sharing
-    elif members and (stage is Stage.RUNNING or (stage is Stage.RECOVERING and claim)):
+    elif members and (stage is Stage.RUNNING or (stage is Stage.RECOVERING and need)):
         # Nothing is known of its load yet, as after a change of controller, so it stays as it is.
         size_now = sum(members.values())
         demand.size, demand.reason = (
             min(max(size_now, limits.min_workers), limits.max_workers),
             "its present size, within its limits",
         )
-        demand.sharing = Sharing(claim, claim / size_now) if claim else None
+        demand.sharing = Sharing.as_recorded(need, size_now)
     if memory_floor > limits.min_workers:
         if recommendation is None and size is None and stage is not Stage.RUNNING:
             demand.size = min(max(demand.size, memory_floor), limits.max_workers)

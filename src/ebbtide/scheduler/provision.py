@@ -8,20 +8,13 @@ import math
 from collections import Counter
 from collections.abc import Sequence, Set
 
+from ebbtide.autoscale.thresholds import LOWER_PART
 from ebbtide.scheduler.admit_arithmetic import Match
 from ebbtide.scheduler.fit import pack
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.plan import ROUNDING, Plan, Stage
 from ebbtide.scheduler.supply import Supply, slots_of
 
-# Shared claims may fill this part of their cores before a machine is launched, and must fit in the second part for one
-# to be emptied. The rest is room to move workers about in. It is not idle: any job may borrow it.
-LAUNCH_FILL, RELEASE_FILL = 0.98, 0.95
-SWAP_ROOM = 0.06  # both are this much lower while jobs wait to swap workers, which full machines cannot do
-# Every claim is somewhat above its job's use. So no machine is launched for claims that are short by this part of
-# them, as long as that is also under the second part of one machine.
-TOLERABLE_PART, TOLERABLE_MACHINES = 0.06, 0.4
-LOW_SLACK_S = 5.0  # a job with less cannot do without any of its claim
 PATIENCE_S = 20.0  # if jobs wait this long though the cores are there, those are too scattered, and a machine is added
 WITHDRAW_AFTER_S = 10.0  # a place in the cloud's queue costs nothing, so it is not given up for a brief dip in demand
 
@@ -36,12 +29,10 @@ class Need:
         allowed: Sequence[float],
         stuck: float,
         gathering: float,
-        swaps_wait: bool,
         occupancy: Occupancy,
     ):
         """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought."""
         self._supply, self.match, self._gathering = supply, match, gathering
-        self._swap_room = SWAP_ROOM * swaps_wait
         allowed = [
             min(cores, sum(d.slots_on(m) for m in d.held if m in supply.up)) if d.awaits_store else cores
             for d, cores in zip(match.jobs, allowed, strict=True)
@@ -78,26 +69,15 @@ class Need:
 
     def missing(self) -> float:
         """The cores that are needed beyond those that are up or on their way. Negative if there is a surplus."""
-        missing = self.wanted + self._headroom(LAUNCH_FILL) + self.spare - self.cores - ROUNDING
+        missing = self.wanted + self.spare - self.cores - ROUNDING
         return (max(missing, self.match.missing) if self.match.mixed else missing) - self._supply.coming
-
-    def tolerable(self) -> float:
-        """The missing cores that are not worth a machine."""
-        short = (d for d in self.match.jobs if d.sharing and d.claim is not None and d.claim < d.cores - ROUNDING)
-        if self.spare or self._swap_room or self.match.mixed or any(demand.slack_s < LOW_SLACK_S for demand in short):
-            return 0.0
-        return min(TOLERABLE_PART * self.shared, TOLERABLE_MACHINES * self._supply.slots)
 
     def idle(self) -> float:
         """The cores that are up, and could go. Beyond the quota, none is kept as a spare or as headroom."""
         idle = self.match.idle if self.match.mixed else self.cores - self.wanted
         beyond_quota = (len(self._supply.up) - self._supply.quota) * self._supply.slots
-        return (
-            max(idle - self._headroom(RELEASE_FILL) - self.spare - self._gathering, min(idle, beyond_quota)) + ROUNDING
-        )
-
-    def _headroom(self, fill: float) -> float:
-        return self.shared * (1 / (fill - self._swap_room) - 1)
+        headroom = self.shared * (1 / LOWER_PART - 1)  # so that the load stays under the upper threshold afterwards
+        return max(idle - headroom - self.spare - self._gathering, min(idle, beyond_quota)) + ROUNDING
 
 
 class Provisioner:
@@ -129,7 +109,7 @@ class Provisioner:
         """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
 
         The machines in `leaving` are being emptied. Workers wait for `queued` cores, of which `stranded` are
-        urgent and have no room on any machine. The jobs in `held_back` wait for room for their claims.
+        urgent and have no room on any machine. The jobs in `held_back` share, and wait for whole cores.
         """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.
@@ -151,7 +131,7 @@ class Provisioner:
         awaited = max(queued, stranded, slots * bool(self._adding_for))
         self._withdraw(plan, supply, min(surplus, supply.coming - awaited))
 
-        is_short = missing > (0 if queued else need.tolerable())
+        is_short = missing > 0
         is_explained = supply.coming or supply.may_gain_room or is_short
         waiting = [*held_back, *[None] * bool(queued)]
         blocked = [] if is_explained or need.match.mixed else waiting

@@ -27,7 +27,7 @@ class SmallHosts:
             placed = {m: count for m, count in demand.members.items() if m in sound and demand.stage is Stage.RUNNING}
             if (unplaced := demand.size - sum(placed.values())) > 0:
                 self._waiting.append((demand, unplaced))
-            if demand.sharing or demand.claim:
+            if demand.sharing or demand.need:
                 movable += demand.cores
             else:
                 whole.update({machine: count * demand.width for machine, count in placed.items()})

@@ -42,11 +42,11 @@ def _found_slow(demands: Sequence[Demand]) -> set[str]:
 
     So half of the jobs that share a machine must agree. A job with whole cores is believed by itself.
     """
-    sharers = [demand for demand in demands if demand.claim and len(demand.members) > 1]
+    sharers = [demand for demand in demands if demand.need and len(demand.members) > 1]
     votes = Counter(machine for demand in sharers for machine in demand.avoid)
     voters = Counter(machine for demand in sharers for machine in votes.keys() & demand.members.keys())
     agreed = {machine for machine, count in votes.items() if 2 * count >= voters[machine]}
-    return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.claim and len(d.members) > 1)))
+    return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.need and len(d.members) > 1)))
 
 
 def slots_of(machines: Iterable[Machine]) -> int:

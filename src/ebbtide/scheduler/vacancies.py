@@ -12,7 +12,7 @@ from ebbtide.scheduler.plan import ROUNDING
 
 STEPS_A_CORE = 8  # machines whose free cores differ by less than one step count as equal
 
-Room = tuple[float, float, float, float]  # a machine's cores that are not planned, granted, owed and tied up
+Room = tuple[float, float, float]  # a machine's cores that are not planned, that could be squeezed out, and not tied up
 
 
 class Vacancies:
@@ -64,7 +64,7 @@ class RoomIndex:
     def __init__(self, machines: Sequence[str], room_of: Callable[[str], Room]) -> None:
         self._machines, self._room_of = machines, room_of
         self._rows = {machine: row for row, machine in enumerate(machines)}
-        self._room = np.zeros((4, len(machines)))
+        self._room = np.zeros((3, len(machines)))
         self._changed_at = np.zeros(len(machines), np.int64)
         self._changes = 0
         self._changed = dict.fromkeys(machines)
@@ -74,16 +74,12 @@ class RoomIndex:
         for machine in machines:
             self._changed[machine] = None
 
-    def groups(self, least: Room, by_planned: bool, own: Iterable[str]) -> Iterator[Iterable[str]]:
-        """Equal machines with this much room, emptiest first by planned or granted cores, and then unchanged first.
-
-        What is owed is not tested on the `own` machines, where some of it may be owed to the job that asks.
-        """
+    def groups(self, least: Room) -> Iterator[Iterable[str]]:
+        """Equal machines with this much room, emptiest first, and then unchanged first."""
         self._catch_up()
         fits = self._room >= np.array(least)[:, None] - 2 * ROUNDING
-        fits[2, [self._rows[machine] for machine in own if machine in self._rows]] = True
         rows = np.flatnonzero(fits.all(axis=0))
-        return self._grouped(rows, self._room[0 if by_planned else 1, rows]) if rows.size else iter(())
+        return self._grouped(rows, self._room[0, rows]) if rows.size else iter(())
 
     def _grouped(self, rows: NDArray[np.intp], free: NDArray[np.float64]) -> Iterator[Iterable[str]]:
         steps = np.floor((free + ROUNDING) * STEPS_A_CORE).astype(np.int64)

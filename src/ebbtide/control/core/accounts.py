@@ -1,7 +1,7 @@
 """Each job's share of the bill.
 
-A job pays for the cores that it claims, or that it uses if that is more, each as its part of its own machine. The rest
-of the ledger's bill is spare, so the lines always add up to the bill.
+A job pays for its whole cores, or for the shared ones that it needs or uses, each as its part of its own machine. The
+rest of the ledger's bill is spare, so the lines always add up to the bill.
 
 Each line is compared with the same thing at fixed size, under a scheduler that packs whole cores. A job would pay for a
 core for each worker, for as long as its baseline. The cores left over on the fewest machines that hold all running jobs

@@ -7,7 +7,6 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from ebbtide.autoscale.evenness import Evenness
 from ebbtide.control.core.failure_detector import Heartbeats
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import AgentRecord
@@ -32,7 +31,6 @@ class Agent:
     launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
     keepers: dict[str, int] = field(default_factory=dict)  # this and the rest are as in `MachineReport`
     kept_bytes: int = 0
-    weighs_ranks: bool = True
 
 
 class Agents:
@@ -44,7 +42,7 @@ class Agents:
         self.known = {machine: Agent(record) for machine, record in records.items()}
         self.round_trip_s = 0.0  # to a typical machine, which is taken for that between two machines
         self._round_trips_s: deque[float] = deque(maxlen=15)
-        self.evenness = Evenness()
+        self.times: dict[str, tuple[float, float]] = {}  # each machine's `core_s` and `idle_s`
         self.released: dict[str, None] = {}  # told to power off, and not yet known to be gone
         self._keeps_idle = False
         self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}
@@ -54,10 +52,6 @@ class Agents:
     def add_round_trip(self, seconds: float) -> None:
         self._round_trips_s.append(seconds)
         self.round_trip_s = statistics.median(self._round_trips_s)
-
-    def add_probe(self, now: float, machine: str, seconds: float) -> None:
-        if seconds and (agent := self.known.get(machine)):
-            self.evenness.add(now, agent.record.host, seconds, agent.weighs_ranks)
 
     def order(self, machine: str, order: TaskOrder) -> None:
         self._ordered.setdefault(machine, {})[order.job, order.task] = order
@@ -95,7 +89,6 @@ class Agents:
     def apply_keepers(self, report: MachineReport) -> list[str]:
         """Returns the jobs whose keeper on this machine has come or gone."""
         agent = self.known[report.machine]
-        agent.weighs_ranks = report.weighs_ranks
         before, agent.keepers, agent.kept_bytes = agent.keepers, report.keepers, report.kept_bytes
         # If a keeper was dropped and wanted again between two reports, the second order lacked its credentials.
         if not self._kept.get(report.machine, set()).isdisjoint(before.keys() - report.keepers.keys()):
@@ -155,6 +148,7 @@ class Agents:
         """Returns the statuses that have changed."""
         agent = self.known[report.machine]
         agent.serial, agent.trouble = report.serial, report.trouble[:_TROUBLE_CHARS]
+        self.times[report.machine] = report.core_s, report.idle_s
         if report.launch_specs != agent.launch_specs:
             # Orders need rebuilding only if the launch specs that go with them would differ.
             moved = set(report.launch_specs).symmetric_difference(agent.launch_specs or ())
@@ -168,6 +162,7 @@ class Agents:
         return [status for key, status in agent.status.items() if before.get(key) != status]
 
     def forget(self, machine: str) -> None:
+        self.times.pop(machine, None)
         if self.known.pop(machine, None):
             self._outbox.write_last(f"agents/{machine}", None)
             self._outbox.send(machine, None)

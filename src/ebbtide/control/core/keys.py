@@ -85,7 +85,7 @@ class Keys:
             self.conclude(now, job, "refused", explain_least(least))  # no machine had told its memory when it was made
         elif job.record.only_saves:
             return
-        elif len(tasks.members) == request.workers and tasks.record.claim is None and not tasks.in_flight:
+        elif len(tasks.members) == request.workers and tasks.record.need is None and not tasks.in_flight:
             self.conclude(now, job, "granted", f"running on {request.workers} workers")
 
     def conclude(self, now: float, job: Job, state: Literal["granted", "refused"], reason: str) -> None:

@@ -15,6 +15,7 @@ from ebbtide.protocol.api import PoolLimits
 from ebbtide.protocol.control import ABANDONED_S
 from ebbtide.scheduler.ledger import PREFIX, PURGED_AFTER_S, SERVING, Ledger
 from ebbtide.scheduler.ledger_records import Actions, Sighting, State
+from ebbtide.scheduler.machine_costs import MachineTimes
 from ebbtide.scheduler.plan import Plan
 from ebbtide.scheduler.settings import PoolSettings
 
@@ -60,6 +61,10 @@ class Machines:
         self._stranded_since = math.inf
         self._idle_since: dict[str, float] = {}  # while the cloud is silent
         self._reopen_at = now + _STAYS_SHUT_S if cluster.torn_down else math.inf
+
+    @property
+    def times(self) -> MachineTimes:
+        return self._agents.times
 
     @property
     def limits(self) -> PoolLimits:

@@ -142,8 +142,8 @@ class Planner:
         # One job's error stops the whole pass, since a pass that overlooked a job's tasks would give their slots away.
         with self._outbox.containing("the allocator"):
             demands = yield from each(lambda job: self._demand(now, job, places), seen)
-            ledger, at = self._machines.ledger, now * self._speed
-            plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)), only_recoveries)
+            ledger, at, times = self._machines.ledger, now * self._speed, dict(self._machines.times)
+            plan = yield from self._allocator.planning(at, ledger, list(filter(None, demands)), only_recoveries, times)
         if plan is not None:
             blocked = sum(wait.cause is Cause.ADMISSION for wait in plan.waits)
             self._queue_depth = waiting - blocked + _LOOKAHEAD
@@ -192,13 +192,11 @@ class Planner:
         return held
 
     def _carry_out(self, now: float, plan: Plan, seen: list[Job]) -> Work[None]:
-        cuts = {name: claim for name, claim in plan.claims.items() if self._is_cut(name, claim)}
-        yield from self._set_claims(now, cuts)
-        for grant in plan.grants:  # a job that begins to share frees whole cores, which an earlier grant may take
-            job = self._jobs[grant.job]
-            if grant.claim is not None and job.tasks.record.claim is None and job.size:
-                job.tasks.set_claim(now, float(job.size))
-        if plan.grants or plan.claims:
+        # A job that begins to share frees whole cores, which a grant to another job may take.
+        needs = plan.needs | {grant.job: grant.need for grant in plan.grants if self._jobs[grant.job].size}
+        lending = {name: need for name, need in needs.items() if need and not self._jobs[name].tasks.record.need}
+        yield from self._set_needs(now, lending)
+        if plan.grants or plan.needs:
             self._outbox.seal()  # or a commit cut short could record a core's new holder and not its freeing
         for grant in plan.grants:
             job = self._jobs[grant.job]
@@ -212,7 +210,9 @@ class Planner:
             with self._changing(now, self._jobs[name]):
                 allocation.preempt(self._jobs[name], now, other)
             yield
-        yield from self._set_claims(now, {name: claim for name, claim in plan.claims.items() if name not in cuts})
+        yield from self._set_needs(now, {name: need for name, need in plan.needs.items() if name not in lending})
+        for name, load in plan.loads.items():
+            self._jobs[name].sizing.machines_load = load
         waits: dict[str, Wait] = {wait.job: wait for wait in reversed(plan.waits)}
         for wait in list(waits.values()) if self._machines.hosts else ():
             if wait.cause in (Cause.TOO_LARGE, Cause.ADMISSION, Cause.QUOTA):
@@ -229,12 +229,9 @@ class Planner:
                     allocation.save_copy(job, now, holder)
         self._machines.carry_out(now, plan)
 
-    def _is_cut(self, name: str, claim: float | None) -> bool:
-        return claim is not None and claim < (self._jobs[name].tasks.record.claim or math.inf)
-
-    def _set_claims(self, now: float, claims: dict[str, float | None]) -> Work[None]:
-        for name, claim in claims.items():
-            allocation.set_claim(self._jobs[name], now, claim)
+    def _set_needs(self, now: float, needs: Mapping[str, float | None]) -> Work[None]:
+        for name, need in needs.items():
+            allocation.set_need(self._jobs[name], now, need)
             yield
 
 

@@ -1,6 +1,6 @@
 """The size that one job's policy recommends, and what has kept the job from getting it."""
 
-from ebbtide.autoscale.policy import Recommendation, Situation
+from ebbtide.autoscale.policy import MachinesLoad, Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.control.core.job_log import JobLog
 from ebbtide.job.spec import JobSpec
@@ -20,6 +20,7 @@ class Sizing:
         self.load: Load | None = None
         self.recommendation: Recommendation | None = None
         self.resize_reason: str | None = None  # the policy's, from when it first asked for a size that is yet to come
+        self.machines_load: MachinesLoad | None = None  # as the allocator last found it
         self.decided_at = 0.0
         self.lag_s = 0.0  # the job's time outside its iterations
         self.wait: Wait | None = None  # why the allocator's last pass did not meet the job's demand

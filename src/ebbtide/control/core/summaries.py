@@ -46,7 +46,7 @@ def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.J
         stop_cause=record.stop_cause,
         time_s=job.time_s(now) * job.context.speed,
         late=job.lateness(now),
-        claim=job.tasks.record.claim if job.has_tasks else None,
+        claim=job.tasks.record.need if job.has_tasks else None,
         width=job.tasks.record.width if job.ended else job.width,
         how_to_resume=None if job.work.is_final else how,
         exit_status=job.work.exit_status,

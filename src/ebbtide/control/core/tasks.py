@@ -77,7 +77,7 @@ class TaskSet:
 
     @property
     def share(self) -> float:
-        """The cores that each of the job's workers is guaranteed."""
+        """The cores that each of the job's workers needs."""
         return min(self.slots / max(self.held.total(), 1), self.record.width)
 
     @property
@@ -108,7 +108,7 @@ class TaskSet:
             record.founder = record.in_charge = coordinator
         number = record.assignment.number + 1 if record.assignment else 1
         record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
-        record.claim, record.width = grant.claim, grant.width
+        record.need, record.width = grant.need, grant.width
         # The coordinator is ordered first, since all the workers wait for it.
         self._add(attempt, coordinator, grant.coordinator, "coordinator", number)
         for worker, machine in workers.items():
@@ -116,9 +116,9 @@ class TaskSet:
         self._changed()
         return record.assignment
 
-    def set_claim(self, now: float, claim: float | None) -> None:
+    def set_need(self, now: float, need: float | None) -> None:
         self._meter(now)
-        self.record.claim = claim
+        self.record.need = need
         self._count_slots()
         self._save()
 
@@ -127,7 +127,7 @@ class TaskSet:
         self.addresses[number] = address
 
     def charge_borrowed(self, now: float, used_s: float) -> None:
-        """`used_s` is all the core-seconds that the job has used. It pays for those if they exceed its claims."""
+        """`used_s` is all the core-seconds that the job has used. It pays for those if they exceed its needs."""
         self._meter(now)
         if (borrowed_s := used_s - self._core_s) > 0:
             period = self._period_of(now)[0]
@@ -312,4 +312,4 @@ class TaskSet:
         self._count_slots()
 
     def _count_slots(self) -> None:
-        self.slots = (self.record.claim or self.held.total() * self.record.width) if self.held else 0  # paid for
+        self.slots = (self.record.need or self.held.total() * self.record.width) if self.held else 0  # paid for

@@ -240,8 +240,8 @@ def _why_this_size(job: Job) -> str:
     limits, assignment = job.record.limits, job.tasks.record.assignment
     bounds = f"fixed size {limits.workers}, limits {limits.min_workers} to {limits.max_workers}"
     granted = len(assignment.workers) if assignment else 0
-    claim = job.tasks.record.claim
-    cores = "" if claim is None else f" on a claim of {claim:.1f} cores"
+    need = job.tasks.record.need
+    cores = "" if need is None else f" that need {need:.1f} shared cores"
     return f"{job.size} workers{cores} ({bounds}); it was last granted {granted}: {job.tasks.record.reason}"
 
 

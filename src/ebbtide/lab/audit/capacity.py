@@ -1,4 +1,4 @@
-"""Promise 5: when capacity runs out, a job keeps running at its current size, and with the cores that it has."""
+"""Promise 5: when capacity runs out, a job keeps running at its current size."""
 
 from bisect import bisect_left, bisect_right
 from itertools import pairwise
@@ -11,11 +11,10 @@ from .records import JobRecord
 
 STALL_S = 30.0  # the shortest boot: a job that waited for a machine would stand still for longer
 STALL_ITERATIONS = 20
-ROUNDING = 1e-3  # cores
 
 
 def judge_sizes(checks: Checks, records: list[Event]) -> None:
-    """Checks that no job lost workers or cores that it still wanted, unless one of its machines was draining."""
+    """Checks that no job lost workers that it still wanted, unless one of its machines was draining."""
     draining: set[str] = set()
     machines_of: dict[str, set[str]] = {}
     for event in records:
@@ -34,20 +33,7 @@ def judge_sizes(checks: Checks, records: list[Event]) -> None:
                     "job %s wanted %d workers, and was cut from %d to %d",
                     *(job, event["wanted"], before, size),
                 )
-                _judge_claim(checks, event, event.get("claim") or size)
             machines_of.setdefault(job, set()).update(event["workers"].values())
-        elif kind == "claim" and event["claim"] is not None:  # None is a whole core for each worker
-            _judge_claim(checks, event, event["claim"])
-
-
-def _judge_claim(checks: Checks, event: Event, claim: float) -> None:
-    if "had_cores" in event:  # a history from 0.3.0 has no claims
-        had, wanted = event["had_cores"], event["wanted_cores"]
-        checks["keeps-claim"].expect(
-            claim >= min(had, wanted) - ROUNDING,
-            "job %s wanted %.2f cores, and its claim was cut from %.2f to %.2f",
-            *(event["job"], wanted, had, claim),
-        )
 
 
 def refusals(clouds: list[Event]) -> list[float]:

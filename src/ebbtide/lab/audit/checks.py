@@ -32,7 +32,6 @@ CHECKS = {
     "launch-once": (4, "A launch token is on record, and buys one set of machines"),
     "no-leak": (4, "No machine is billed for 120 s while no leader tracks it and no job uses it"),
     "keeps-size": (5, "A job that wants no fewer workers is not made smaller"),
-    "keeps-claim": (5, "A job that wants no fewer cores is not guaranteed fewer"),
     "keeps-running": (5, "Running jobs iterate on when the cloud refuses machines"),
     "on-a-core": (5, "A worker's blocks compute only while it has a core, unless they float"),
     "cores-fit": (5, "No more cores are held at once, or used by floating ranks, than their machine has"),

@@ -143,8 +143,7 @@ class VirtualJob:
         job, totals, ranks, machines, size = self.job, self.totals, self._ranks, self._machines, len(self.tasks)
         recent = self._work_s[max(totals.iterations - 4, 0) : max(totals.iterations, 1)]
         work_s, baseline_s = sum(recent) / len(recent), self._bias * totals.fixed_s
-        first = next(iter(self.tasks.values()))
-        number = machines.numbers[first]
+        numbers = {name: machines.numbers[name] for name in set(self.tasks.values())}
         assert self.layout
         return Load(
             iterations=totals.iterations,
@@ -170,10 +169,10 @@ class VirtualJob:
             start_s=self._start_s,
             state_bytes=job.blocks * job.block_bytes,
             overhead_bytes=ranks.count * self._charges.rank_bytes,
-            serial_machine=first if job.serial_s else "",
             turn_s=(work_s + job.serial_s) / (size * self._waits),
-            probed_machine=first,
-            probe_s=PROBE_S * machines.slowness.item(number) / machines.speeds.item(number),
+            probes_s={
+                name: PROBE_S * machines.slowness.item(n) / machines.speeds.item(n) for name, n in numbers.items()
+            },
             calibrating=totals.iterations < CALIBRATION,
             slow_machines=self._slow_machines,
         )

@@ -7,7 +7,7 @@ from collections.abc import Callable, Mapping
 
 from msgspec import Struct
 
-from ebbtide.autoscale.policy import Policy, Recommendation, Situation
+from ebbtide.autoscale.policy import MachinesLoad, Policy, Recommendation, Situation
 from ebbtide.control.settings import Tuning
 from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.charges import Charges
@@ -41,7 +41,8 @@ class Run(Struct):
     coordinator: str | None = None
     old_coordinator: str | None = None
     next_task: int = 0
-    claim: float | None = None
+    need: float | None = None
+    machines_load: MachinesLoad | None = None
     decided_after: int = 0  # iterations
     recommendation: Recommendation | None = None
     broken_until: float | None = None  # its attempt is broken, and the controller will know by then
@@ -176,13 +177,15 @@ class World:
         for run in self.runs.values():
             self._hear(run, ledger)
         demands, began_s = [self._demand(run) for run in self.runs.values()], time.process_time()
-        plan = self._allocator.plan(now, ledger, demands)
+        plan = self._allocator.plan(now, ledger, demands, self.reports())
         self.passes_s.append(time.process_time() - began_s)
         for grant in plan.grants:
             self._grant(grant)
         self._follow_backfill(plan)
-        for job, claim in plan.claims.items():
-            self._set_claim(self.runs[job], claim)
+        for job, need in plan.needs.items():
+            self._set_need(self.runs[job], need)
+        for job, load in plan.loads.items():
+            self.runs[job].machines_load = load
         ledger.carry_out(now, plan)
         actions = ledger.step(now)
         for key, value in actions.writes.items():
@@ -228,7 +231,10 @@ class World:
                 asked=run.recommendation.size if run.recommendation else run.limits.workers,
                 boot_s=ledger.boot_s,
                 slot_memory_bytes=SLOT_MEMORY_BYTES,
-                claim=run.claim,
+                need=run.need,
+                machines_load=run.machines_load if run.need else None,
+                ranks=job.job.ranks(),
+                machine_cores=self._settings.slots_per_machine,
                 round_trip_s=self._charges.round_trip_s,
             )
             run.recommendation = run.policy.decide(job.load(), situation)
@@ -251,10 +257,8 @@ class World:
                 [run.old_coordinator] if run.old_coordinator else [],
                 busy=run.target is not None or run.broken_until is not None,
                 anchored=not self._policy.rebalances,
-                claim=run.claim,
+                need=run.need,
             )
-            if run.target is not None:
-                run.demand.fallback = _slots_of(run.members)
         run.demand.turn = run.turn
         return run.demand
 
@@ -280,13 +284,13 @@ class World:
         if not running:
             run.members = tasks
         run.stage, run.target, run.coordinator, run.demand = Stage.RUNNING, tasks, grant.coordinator, None
-        self._set_claim(run, grant.claim)
+        self._set_need(run, grant.need)
         run.job.assign(self.now, tasks, new_coordinator)
         self._log(grant.job, grant.reason)
 
-    def _set_claim(self, run: Run, claim: float | None) -> None:
-        run.claim, run.demand = claim, None
-        run.job.share(claim is not None)
+    def _set_need(self, run: Run, need: float | None) -> None:
+        run.need, run.demand = need, None
+        run.job.share(need is not None)
 
     def _account(self, ledger: Ledger | None) -> None:
         """Divides the bill by what the cores are doing, and finds the machines that have leaked."""

@@ -71,7 +71,7 @@ class Attempt:
 
     def slack_s(self) -> float | None:
         """In real seconds, as it counts for shared cores. None if the job's workers keep whole cores."""
-        if (directive := self.directive) is None or directive.claim is None:
+        if (directive := self.directive) is None or not directive.shares:
             return None
         load = with_reference(self.meter.model.load(), directive.limits, self._speed)
         slack_s = cautious_slack_s(load, directive.limits.stretch, load.wall_s + directive.lag_s)

@@ -53,10 +53,10 @@ def demand(job: Job, now: float) -> Demand | None:
         size=None if stays and pinned != job.size else pinned,
         anchored=not job.sizing.policy.rebalances,
         memory_floor=record.memory_floor,
-        claim=tasks.record.claim,
+        need=tasks.record.need,
     )
     if (width := job.width) > 1:  # it may have shared cores in an attempt on machines with more memory
-        demand.width, demand.sharing, demand.claim = width, None, None
+        demand.width, demand.sharing, demand.need = width, None, None
     demand.immovable = stays
     demand.granted_pin = record.granted_pin or 0
     demand.awaits_store = job.awaits_store(now)
@@ -67,11 +67,9 @@ def demand(job: Job, now: float) -> Demand | None:
     if pinned != record.granted_pin or not pinned:
         # Workers that its memory calls for are growth like any other, as far as it has run without them.
         last = tasks.record.assignment
-        ran_on = math.ceil(tasks.record.claim or len(last.workers)) if last else 0
+        ran_on = math.ceil(tasks.record.need or len(last.workers)) if last else 0
         own = max(record.granted_pin or record.limits.workers, job.limits_within_memory.min_workers)
         demand.size_before_pin = max(own, min(record.memory_floor, ran_on))
-    if tasks.in_flight and stage is Stage.RUNNING:
-        demand.fallback = tasks.fallback
     demand.suspects, demand.barred = job.restarts.suspects.rank(now)
     demand.may_be_at_fault = bool(record.fruitless or record.kills)
     has_published = record.saved is not None and (record.kept_output or not record.set_aside)
@@ -89,7 +87,7 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
     """Assigns tasks for a grant. For a job with tasks that begins a resize, and for one with none an attempt."""
     if job.record.only_saves and job.has_tasks:  # a restore is quicker than the upload, and makes a new copy
         job.next_attempt(now, Event.ROLL_BACK, "its machines have come")
-    record, had_tasks, before, claim_facts = job.record, job.has_tasks, job.size, _claim_facts(job, now)
+    record, had_tasks, before = job.record, job.has_tasks, job.size
     record.only_saves |= bool(record.failing)
     assignment = job.tasks.assign(now, record.term, grant)
     job.log.listen_to(job.tasks.machines())
@@ -105,9 +103,8 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         reason=grant.reason,
         before=before,
         wanted=job.wanted,
-        claim=grant.claim,
+        need=grant.need,
         only_saves=record.only_saves,
-        **claim_facts,
     )
     if record.arithmetic != grant.arithmetic:
         record.arithmetic = grant.arithmetic
@@ -143,13 +140,14 @@ def save_copy(job: Job, now: float, holder: str) -> None:
     )
 
 
-def set_claim(job: Job, now: float, claim: float | None) -> None:
-    """Changes the cores that the job is guaranteed, and leaves its workers where they are."""
-    advice, claim_facts = job.sizing.recommendation, _claim_facts(job, now)
-    job.tasks.set_claim(now, claim)
-    job.outbox.note("claim", job=job.id, term=job.record.term, claim=claim, **claim_facts)
-    what = "a whole core for each worker" if claim is None else f"{claim:.1f} cores, shared by {job.size} workers"
-    job.log.decision(now, "claim", f"it now has {what}" + (f": {advice.reason}" if advice else ""))
+def set_need(job: Job, now: float, need: float | None) -> None:
+    """Records the shared cores that the job needs, or that it has whole ones. Its workers stay where they are."""
+    advice, had_whole = job.sizing.recommendation, job.tasks.record.need is None
+    job.tasks.set_need(now, need)
+    if had_whole != (need is None):
+        job.outbox.note("need", job=job.id, term=job.record.term, need=need)
+        what = "has a whole core for each worker" if need is None else "shares cores"
+        job.log.decision(now, "cores", f"it now {what}" + (f": {advice.reason}" if advice else ""))
 
 
 def set_wait(job: Job, now: float, wait: Wait | None) -> None:
@@ -216,13 +214,3 @@ def wait_for_room(job: Job, now: float, reason: str | None) -> None:
     if not reason and job.record.admitted_bytes != job.checkpoint_bytes:
         job.record.admitted_bytes = job.checkpoint_bytes
         job.save()
-
-
-def _claim_facts(job: Job, now: float) -> dict[str, float]:
-    """For the audit, which checks that no claim is cut below both of these."""
-    if (asked := demand(job, now)) is None:
-        return {}
-    return {
-        "had_cores": min(asked.granted, sum(asked.members.values())),
-        "wanted_cores": asked.cores / asked.width,  # like the above, with a whole worker as one core
-    }

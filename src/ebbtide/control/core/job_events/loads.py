@@ -38,7 +38,6 @@ def update_load(job: Job, now: float, load: Load) -> None:
 def _run_policy(job: Job, now: float, load: Load) -> None:
     record, context, before = job.record, job.context, job.wanted
     allowed_s = (record.limits.stretch - 1) * load.baseline_s
-    context.agents.add_probe(now, load.probed_machine, load.probe_s)
     situation = Situation(
         now=now * context.speed,
         elapsed_s=job.time_s(now) * context.speed,
@@ -49,13 +48,15 @@ def _run_policy(job: Job, now: float, load: Load) -> None:
         slot_memory_bytes=context.sizes.slot_memory_bytes * job.width,
         reserved_bytes=job.spec.rank_bytes * job.spec.blocks,
         may_lend=job.width == 1,
-        claim=job.tasks.record.claim,
+        need=job.tasks.record.need,
+        machines_load=job.sizing.machines_load if job.tasks.record.need else None,
+        ranks=job.spec.blocks,
+        machine_cores=context.sizes.usual_slots,
+        speed=context.speed,
         round_trip_s=context.agents.round_trip_s * context.speed,
         ending_s=min(job.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
-        is_uneven=context.agents.evenness.is_uneven,
-        has_idle_priority=context.agents.evenness.has_idle_priority,
     )
-    if situation.claim is not None:
+    if situation.need is not None:
         job.tasks.charge_borrowed(now, load.used_s / context.speed)
     # A faulty policy or load must not undo a checkpoint that came in the same report. The job keeps its size.
     with job.outbox.containing(f"job {job.id}"):
