@@ -2,21 +2,26 @@
 
 import hashlib
 import itertools
+import struct
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from itertools import accumulate
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec import msgpack, structs
 
 from ebbtide.job import values
 from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
-from ebbtide.store import images
+from ebbtide.store import images, page_streams
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft
 from ebbtide.store.checkpoint_reader import is_all_there
+from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
 from ebbtide.store.directory import DirectoryBlobs
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
+from ebbtide.store.manifest import Piece
 from ebbtide.store.mapped_files import ChangedFileError
 from ebbtide.store.published import Published
 from ebbtide.store.redundancy import DamagedError
@@ -61,6 +66,10 @@ class Saves:
         name = iteration if iteration == "*" else f"{iteration:012d}"
         return sum(path.stat().st_size for path in self.folder.glob(f"jobs/job/written/{name}-*.[0-9]*"))
 
+    def stream_pages(self, iteration="*"):
+        """The hashes and the frames' headers are rounded off."""
+        return round(self.stream_bytes(iteration) / (PAGE_BYTES + 16))
+
 
 @pytest.fixture
 def saves(tmp_path):
@@ -69,6 +78,12 @@ def saves(tmp_path):
 
 def noise(seed, pages):
     return np.random.default_rng(seed).integers(256, size=(pages, PAGE_BYTES), dtype=np.uint8)
+
+
+def heap(seed, pages, bits=12):
+    """Pages of pointers, as an interpreter has."""
+    words = 0x7F00_0000_0000 + 16 * np.random.default_rng(seed).integers(1 << bits, size=(pages, PAGE_BYTES // 8))
+    return words.view(np.uint8)
 
 
 def rank_of(pages, files=(), state=None):
@@ -96,8 +111,8 @@ def test_both_kept_checkpoints_are_whole_while_ranks_change_and_move_and_the_sto
         for block, rank in ranks.items():
             assert saves.image(block).read() == rank.image
             assert before is None or saves.image(block, -2).read() == before[block].image
-        assert all(len(extent.streams) <= images.MOST_STREAMS + 1 for extent in manifest.extents)
-        assert saves.stream_bytes() <= 2 * (images.MOST_KEPT + 1) * 250 * PAGE_BYTES
+        assert all(len(extent.streams) <= page_streams.MOST_STREAMS + 1 for extent in manifest.extents)
+        assert saves.stream_bytes() <= 2 * (page_streams.MOST_KEPT + 1) * 250 * PAGE_BYTES
         before = ranks
 
 
@@ -106,13 +121,62 @@ def test_what_ranks_have_in_common_is_stored_once_and_then_only_what_changes(sav
     memory = {block: np.vstack([noise(0, 100), noise(block + 1, 3), noise(0, 50) * 0]) for block in range(8)}
     owners = {block: block // 2 for block in memory}
     saves.save({block: rank_of(pages, files) for block, pages in memory.items()}, owners)
-    assert saves.stream_bytes() == (100 + 8 * 3) * PAGE_BYTES
+    assert saves.stream_pages() == 100 + 8 * 3
     assert [path.stat().st_size for path in saves.folder.glob("mapped/*/*.[0-9]*")] == [10 * PAGE_BYTES]
     memory[5][7, 0] ^= 1
     files.append(library(tmp_path / "liblate.so", noise(98, 4).tobytes()))
     moved = {block: 4 + block % 3 for block in memory}
     saves.save({block: rank_of(pages, files) for block, pages in memory.items()}, moved)
-    assert saves.stream_bytes(2) == (1 + 4) * PAGE_BYTES
+    assert saves.stream_pages(2) == 1 + 4
+
+
+def test_pages_that_a_workers_interpreters_have_each_touched_take_less_room_than_one_ranks(saves):
+    memory = [heap(0, 300) for _ in range(4)]
+    for number, pages in enumerate(memory):
+        pages[:, 0] = number  # as a reference count does
+    ranks = {block: rank_of(np.vstack([pages, noise(block, 100)])) for block, pages in enumerate(memory)}
+    manifest = saves.save(ranks)
+    assert saves.stream_pages() < 4 * 100 + 300 / 2
+    assert max(extent.length for extent in manifest.extents) < 2 * 400  # bytes for each page, in a rank's index
+    assert all(saves.image(block).read() == rank.image for block, rank in ranks.items())
+
+
+def test_packed_frames_are_read_across_chunks_and_one_lost_chunk_is_rebuilt(saves, tmp_path):
+    ranks = {block: rank_of(heap(block, 4500, bits=40)) for block in range(2)}
+    saves.save(ranks)
+    streams = saves.image(0)._layouts
+    assert any(len(layout.frames) > 2 and span.length > 2 * CHUNK_BYTES for span, layout in streams.items())
+    next(saves.folder.glob("jobs/job/written/*.1")).unlink()
+    found = StoredImage.read_together([saves.image(block) for block in ranks], tmp_path / "shared")
+    assert found == [rank.image for rank in ranks.values()]
+
+
+@pytest.mark.parametrize("lasting", [3, 300, 1000])
+def test_no_stream_is_kept_for_a_few_pages_and_pages_that_last_are_not_stored_again_and_again(saves, lasting):
+    for number in range(1, 6):
+        saves.save({0: (rank := rank_of(np.vstack([noise(0, lasting), noise(number, 2000 - lasting)])))})
+        assert saves.image(0).read() == rank.image
+    assert saves.stream_pages(5) == 2000 - lasting
+    assert saves.stream_pages() <= 2 * 2000 + lasting
+
+
+def test_nothing_builds_on_a_stream_whose_hashes_are_lost(saves):
+    saves.save({0: (rank := rank_of(noise(1, 20)))})
+    saves.blobs.delete(saves.blobs.keys("jobs/job/written/"))
+    saves.save({0: rank}, {0: "another worker"})
+    assert saves.image(0).read() == rank.image
+
+
+def test_an_image_of_format_1_is_read_and_the_next_checkpoint_needs_none_of_its_pages(saves):
+    pages = np.vstack([noise(1, 3), noise(1, 1) * 0])
+    stream = put_chunked(saves.blobs, saves.store.new_files_key(1, 1), [pages[2::-1].tobytes()])
+    table = b"".join(struct.pack("<16shI", b"hash", *row) for row in [(0, 2), (0, 1), (0, 0), (-1, 0)])
+    index = {"format": 1, "head": b"registers", "record": b"", "streams": [stream], "table": table}
+    piece = Piece("image", 0, memoryview(zlib.compress(msgpack.encode(index | {"files": [], "from_state": []}))))
+    extents = [structs.replace(*saves.store.store(1, 1, [piece]), streams=((stream.key, stream.length),))]
+    saves.kept = [saves.store.commit(Draft(1, 1, [], extents, None, b"", False))[1]]
+    assert stream.key not in saves.save({0: rank_of(pages)}).streams
+    assert saves.image(0, -2).read() == saves.image(0).read() == rank_of(pages).image
 
 
 def test_a_worker_that_gets_no_base_stores_its_ranks_whole(saves, tmp_path, monkeypatch):
@@ -166,7 +230,7 @@ def test_a_state_is_stored_once_and_read_without_the_image(saves, floats):
     head, _, tail = encoded.partition(array)
     rank = rank_of(pages, state=[head, (1000, len(array)), tail])
     manifest = saves.save({0: rank})
-    assert saves.stream_bytes() <= 5 * PAGE_BYTES
+    assert saves.stream_pages() <= 5
     assert saves.image(0).read() == rank.image
     assert manifest.digest == values.digest([values.checksum([encoded])])
     assert np.array_equal(Published(saves.store, manifest).state(0).load()["u"], state["u"])

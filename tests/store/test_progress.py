@@ -61,7 +61,8 @@ def test_an_heir_goes_on_where_the_upload_stopped(is_state, then, fails_first):
     assert StoredImage(checkpoints, manifest.extents, 0).read().pages == rank.image.pages
     chunks = [key for key in written if key.rpartition(".")[2].isdecimal()]
     # The fourth chunk may still have been on its way.
-    assert len(chunks) in ([CHUNKS] if fails_first else [CHUNKS - 4, CHUNKS - 3])
+    whole = CHUNKS + (not is_state)  # a stream of pages ends with their hashes
+    assert len(chunks) in ([whole] if fails_first else [whole - 4, whole - 3])
     assert all(key in blobs.objects for key in head.written.chunks)
 
 

@@ -16,6 +16,7 @@ The checkpoint store holds large objects, which are never overwritten:
     manifest            their format, which `checkpoint_reader` reads and verifies
     arrival             whether all that a checkpoint adds is in this store, and not in a folder that it replaced
     images              ranks' images, as changed pages and mapped files; `image_index` is their stored description
+    page_streams        how those pages are laid out and compressed, and which earlier streams are built on
     progress            lets another worker go on with an upload
     shared_chunks       the base image, which a machine's workers fetch once for all
     mapped_files        the libraries that images need, which jobs share

@@ -1,41 +1,42 @@
-"""The stored description of one rank's image (format 1). It is a checkpoint's piece of the kind "image"."""
+"""The stored description of one rank's image (format 2). It is a checkpoint's piece of the kind "image".
+
+In format 1 nothing was compressed, a stream held only pages, and each row of the table had its page's hash.
+"""
 
 import zlib
 
 import msgspec
-import numpy as np
 from msgspec import Struct
-from numpy.typing import NDArray
 
 from ebbtide.snapshot.image import MappedFile
 from ebbtide.store.blobs import Buffer
 from ebbtide.store.chunks import Span
 
-FORMAT = 1
-
-# One row for each page of the image: the hash of its contents, which stream holds it, and as which page.
-PAGE_ROW = np.dtype([("hash", "V16"), ("stream", "<i2"), ("page", "<u4")])
-NOT_STORED = -1  # the stream of a page that is all zeros, or lies wholly within the block's state
+FORMAT = 2
 
 
 class _Versioned(Struct):
     format: int
 
 
+class Layout(Struct, frozen=True, array_like=True):
+    """What a stream holds. See `page_streams.py`."""
+
+    pages: int  # 0 for a stream of format 1, which does not end with its hashes
+    frames: list[int]  # the length of each, if they are compressed
+
+
 class ImageIndex(Struct, frozen=True):
     """Where each part of an image is stored."""
 
     format: int
-    head: bytes
+    head: bytes  # compressed
     record: bytes
     streams: list[Span]
-    table: bytes  # an array of `PAGE_ROW`
+    table: bytes  # compressed: for each page of the image, which stream holds it, and as which page
     files: list[tuple[MappedFile, Span]]
     from_state: list[tuple[int, int, int]]  # offset in the pages, offset in the block's stored state, and length
-
-    @property
-    def rows(self) -> NDArray[np.void]:
-        return np.frombuffer(self.table, PAGE_ROW)
+    layouts: list[Layout] = []  # of the streams
 
     @property
     def spans(self) -> list[Span]:
@@ -43,11 +44,11 @@ class ImageIndex(Struct, frozen=True):
         return [*self.streams, *(span for _, span in self.files)]
 
     def encode(self) -> bytes:
-        return zlib.compress(msgspec.msgpack.encode(self), zlib.Z_NO_COMPRESSION)  # it is mostly hashes
+        return zlib.compress(msgspec.msgpack.encode(self), zlib.Z_NO_COMPRESSION)  # so format 1's readers can name it
 
 
 def decode_index(data: Buffer) -> ImageIndex:
     data = zlib.decompress(data)
-    if (found := msgspec.msgpack.decode(data, type=_Versioned).format) != FORMAT:
-        raise ValueError(f"a rank's image has format {found}, and this Ebbtide reads format {FORMAT}")
+    if not 1 <= (found := msgspec.msgpack.decode(data, type=_Versioned).format) <= FORMAT:
+        raise ValueError(f"a rank's image has format {found}, and this Ebbtide reads formats up to {FORMAT}")
     return msgspec.msgpack.decode(data, type=ImageIndex)

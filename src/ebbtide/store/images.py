@@ -1,6 +1,6 @@
 """Stores ranks' images, each page and each mapped file once, and reads them back. See journal/storing-images.md.
 
-    jobs/<id>/written/<iteration>-<attempt>-<nonce>   a stream: one worker's new pages, or its new mapped files
+    jobs/<id>/written/<iteration>-<attempt>-<nonce>   a stream: some of one worker's new pages, or its new mapped files
     jobs/<id>/state/<iteration>-<attempt>-base        the index of one image, which the other workers build on
 
 A page is known by the hash of its contents, and a mapped file by its SHA-256. An image refers only to streams of its
@@ -14,10 +14,10 @@ bytes out, and a restore puts them back.
 
 import time
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import compress
+from itertools import accumulate, compress, starmap
 from pathlib import Path
 from typing import NamedTuple
 
@@ -35,22 +35,44 @@ from ebbtide.store.blobs import Blobs, Buffer, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import CHUNK_BYTES, Span, in_background, put_if_room
-from ebbtide.store.image_index import FORMAT, NOT_STORED, PAGE_ROW, ImageIndex, decode_index
+from ebbtide.store.image_index import FORMAT, ImageIndex, Layout, decode_index
 from ebbtide.store.manifest import Extent, Piece
 from ebbtide.store.mapped_files import PACKS, store_for_all_jobs, store_for_one_job
 from ebbtide.store.marks import holds
+from ebbtide.store.page_streams import (
+    FRAME_PAGES,
+    as_pages,
+    group_pages,
+    pack,
+    read_hashes,
+    read_pages,
+    unpack,
+    worth_keeping,
+    would_pack_well,
+    write_stream,
+)
 from ebbtide.store.redundancy import DamagedError, Steps, read_document, undoing_writes, write_document
 
-# A stream stays in the store while any image uses one page of it. So a worker stores pages again, rather than keep
-# more than this many earlier streams, or streams that are this many times as large as its images.
-MOST_STREAMS, MOST_KEPT = 16, 2
 EMPTY_PROGRAM_BYTES = 32 << 20  # with room for an interpreter
 BASE_WAIT_S = 60.0  # a worker that has no base by then stores all its pages and files itself, which costs only space
 _MOST_BASE_WAITS, _LONGEST_GAP_S = 10, 5.0
 
 _ZEROS = xxhash.xxh3_128_digest(bytes(PAGE_BYTES))
 
-_Rows = NDArray[np.void]  # of `PAGE_ROW`
+# For each page of an image: which stream holds it, and as which page.
+_ROW = np.dtype([("stream", "<i2"), ("page", "<u4")])
+_ROW_OF_FORMAT_1 = np.dtype([("hash", HASH), *_ROW.descr])
+NOT_STORED = -1  # the stream of a page that is all zeros, or lies wholly within the block's state
+
+_Rows = NDArray[np.void]  # of `_ROW`
+
+
+class _Stream(NamedTuple):
+    """A stream of pages that is in the store."""
+
+    span: Span
+    layout: Layout
+    hashes: NDArray[np.void]
 
 
 class SavedRank(Struct, frozen=True):
@@ -76,6 +98,7 @@ class ImageWriter:
         """`base_suffix` tells a further try at saving one boundary from the first, since no key is written twice."""
         self._attempt, self._base_suffix = attempt, base_suffix
         self._indexes: dict[str, ImageIndex] = {}  # those last stored, by their checksums, to save reading them
+        self._streams: dict[str, _Stream] = {}  # and the streams that those use, by their keys
         self._shared = Steps()
 
     def share_files(self, checkpoints: CheckpointStore, files: Mapping[str, MappedFile]) -> dict[str, Span]:
@@ -110,9 +133,11 @@ class ImageWriter:
             files = self.share_files(checkpoints, mapped)
 
         def store_pages() -> dict[int, ImageIndex]:
+            earlier = self._read_streams(checkpoints, known)
             with undoing_writes(checkpoints.blobs, on=StoreFullError) as blobs:
                 own = store_for_one_job(blobs, new_key(), [one for one in mapped.values() if one.sha256 not in files])
-                tables, streams = _store_pages(blobs, new_key(), list(ranks.values()), known)
+                tables, streams = _store_pages(blobs, new_key, list(ranks.values()), earlier)
+            self._streams = {stream.span.key: stream for stream in streams}
             rows = dict(zip(ranks, tables, strict=True))
             return {block: _index_of(rank, rows[block], streams, files | own) for block, rank in ranks.items()}
 
@@ -135,6 +160,19 @@ class ImageWriter:
             if extent.kind == "image":
                 return [self._indexes.get(extent.checksum) or decode_index(reader.piece(extent))]
         return []
+
+    def _read_streams(self, reader: CheckpointReader, indexes: Iterable[ImageIndex]) -> list[_Stream]:
+        """Those that the images use, but for any whose hashes are lost. Nothing builds on streams of format 1."""
+
+        def read(span: Span, layout: Layout) -> _Stream | None:
+            with suppress(DamagedError):
+                return self._streams.get(span.key) or _Stream(span, layout, read_hashes(reader.chunks, span, layout))
+            return None
+
+        layouts = {
+            span: layout for index in indexes for span, layout in zip(index.streams, index.layouts, strict=False)
+        }
+        return list(filter(None, starmap(read, layouts.items())))
 
     def _store_pieces(
         self,
@@ -203,7 +241,7 @@ def _hashes(rank: SavedRank) -> bytes:
     assert len(pages) % PAGE_BYTES == 0
     for start, _, length in _state_ranges(rank):
         skipped[start // PAGE_BYTES : (start + length) // PAGE_BYTES] = True
-    hashes = np.full(len(skipped), _ZEROS, PAGE_ROW["hash"])
+    hashes = np.full(len(skipped), _ZEROS, HASH)
     hashes[~skipped] = rank.image.hashes(np.flatnonzero(~skipped))
     return hashes.tobytes()
 
@@ -222,42 +260,45 @@ def first_equal(hashes: NDArray[np.void]) -> NDArray[np.intp]:
 
 
 def _store_pages(
-    blobs: Blobs, key: str, ranks: Sequence[SavedRank], known: Sequence[ImageIndex]
-) -> tuple[list[_Rows], list[Span]]:
-    """Stores the pages that the known images lack. Returns each rank's rows, and the streams that those number."""
-    streams = list({span.key: span for index in known for span in index.streams}.values())
-    numbers = {span.key: number for number, span in enumerate(streams)}
-    earlier = [np.array([(_ZEROS, NOT_STORED, 0)], PAGE_ROW)]
-    earlier += [_renumbered(index.rows, [numbers[span.key] for span in index.streams]) for index in known]
-    hashes = np.frombuffer(b"".join(map(_hashes, ranks)), PAGE_ROW["hash"])
-    own = np.zeros(len(hashes), PAGE_ROW)
-    own["hash"], own["stream"] = hashes, len(streams)
-    rows = np.concatenate([*earlier, own])
+    blobs: Blobs, new_key: Callable[[], str], ranks: Sequence[SavedRank], streams: Sequence[_Stream]
+) -> tuple[list[_Rows], list[_Stream]]:
+    """Stores the pages that these streams lack. Returns each rank's rows, and the streams that those number."""
+    own = np.frombuffer(b"".join(map(_hashes, ranks)), HASH)
+    counts = [1, *(len(stream.hashes) for stream in streams), len(own)]
+    rows = np.zeros(sum(counts), _ROW)
+    rows["stream"] = np.repeat([NOT_STORED, *range(len(streams) + 1)], counts)
+    rows["page"] = np.concatenate([np.arange(count) for count in counts])
+    hashes = np.concatenate([np.frombuffer(_ZEROS, HASH), *(stream.hashes for stream in streams), own])
     # A page's source is the one row that says where all the pages with its contents are stored.
-    sources = first_equal(rows["hash"])[len(rows) - len(own) :]
+    sources = first_equal(hashes)[len(rows) - len(own) :]
     np.minimum.at(first_users := np.full(len(rows), len(own)), sources, np.arange(len(own)))
     first_users = first_users[wanted := np.flatnonzero(first_users < len(own))]
-    kept = _worth_keeping(streams, rows["stream"][wanted])
+    used = np.bincount(rows["stream"][wanted[wanted > 0]], minlength=len(streams) + 1).tolist()
+    kept = worth_keeping([stream.span for stream in streams], used[:-1], sum(used))
     new = np.sort(first_users[~np.isin(rows["stream"][wanted], [NOT_STORED, *kept])])
-    rows["stream"][sources[new]], rows["page"][sources[new]] = len(streams), np.arange(len(new))
-    tables, parts, start = [], [], 0
-    for rank in ranks:
-        end = start + len(rank.image.pages) // PAGE_BYTES
-        parts += _gathered(rank.image.pages, new[(start <= new) & (new < end)] - start)
-        tables.append(rows.take(sources[start:end]))
-        start = end
-    return tables, [*streams, put_if_room(blobs, key, parts)]
+    memory, written = _Memory(ranks), list(streams)
+    packs_well = np.concatenate([would_pack_well(pages, slots) for pages, slots in memory.by_rank(new)])
+    for number, group in enumerate(group_pages(packs_well, is_old=rows["stream"][sources[new]] < len(streams))):
+        if len(slots := new[group]):
+            rows["stream"][sources[slots]], rows["page"][sources[slots]] = len(written), np.arange(len(slots))
+            frames = (memory.gathered(slots[at : at + FRAME_PAGES]) for at in range(0, len(slots), FRAME_PAGES))
+            written.append(_Stream(*write_stream(blobs, new_key(), frames, own[slots], packs=not number), own[slots]))
+    return np.split(rows.take(sources), memory.ends[:-1]), written
 
 
-def _worth_keeping(streams: Sequence[Span], wanted: NDArray[np.integer]) -> list[int]:
-    """The streams of which most is still wanted. `wanted` has the number of each wanted page's stream."""
-    used = np.bincount(wanted[wanted != NOT_STORED], minlength=len(streams)).tolist()
-    kept, room = list[int](), MOST_KEPT * sum(used) * PAGE_BYTES
-    for number in sorted(range(len(streams)), key=lambda number: used[number] / streams[number].length, reverse=True):
-        if streams[number].length <= room and len(kept) < MOST_STREAMS:
-            kept.append(number)
-            room -= streams[number].length
-    return kept
+class _Memory:
+    """The pages of a worker's ranks, numbered end to end."""
+
+    def __init__(self, ranks: Sequence[SavedRank]) -> None:
+        self._pages = [rank.image.pages for rank in ranks]
+        self.ends = list(accumulate(len(pages) // PAGE_BYTES for pages in self._pages))
+
+    def by_rank(self, numbers: Numbers) -> Iterator[tuple[memoryview, Numbers]]:
+        for pages, start, end in zip(self._pages, [0, *self.ends], self.ends, strict=False):
+            yield pages, numbers[(start <= numbers) & (numbers < end)] - start
+
+    def gathered(self, numbers: Numbers) -> list[memoryview]:
+        return [part for pages, slots in self.by_rank(numbers) if len(slots) for part in _gathered(pages, slots)]
 
 
 def _renumbered(rows: _Rows, numbers: Sequence[int]) -> _Rows:
@@ -278,21 +319,33 @@ def runs_of(numbers: NDArray[np.integer]) -> Iterable[tuple[int, int]]:
 def _gathered(pages: memoryview, slots: Numbers) -> list[memoryview]:
     """These pages, end to end. Copying them is quicker than storing many short runs, if it takes little memory."""
     if len(slots) * PAGE_BYTES <= CHUNK_BYTES // 2:
-        return [_as_pages(pages).take(slots, axis=0).ravel().data]
+        return [as_pages(pages).take(slots, axis=0).ravel().data]
     return [pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in runs_of(slots)]
 
 
-def _index_of(rank: SavedRank, rows: _Rows, streams: Sequence[Span], files: Mapping[str, Span]) -> ImageIndex:
+def _index_of(rank: SavedRank, rows: _Rows, streams: Sequence[_Stream], files: Mapping[str, Span]) -> ImageIndex:
     used = np.isin(np.arange(len(streams)), rows["stream"])
+    rows = _renumbered(rows, (np.cumsum(used) - 1).tolist())
+    rows["page"] = np.diff(rows["page"], prepend=np.uint32(0))  # most pages follow one another
     return ImageIndex(
         FORMAT,
-        rank.image.head,
+        pack(rank.image.head),
         rank.record,
-        list(compress(streams, used)),
-        _renumbered(rows, (np.cumsum(used) - 1).tolist()).tobytes(),
+        [stream.span for stream in compress(streams, used)],
+        pack(rows.tobytes()),
         [(file, files[file.sha256]) for file in rank.image.files],
         list(_state_ranges(rank)),
+        [stream.layout for stream in compress(streams, used)],
     )
+
+
+def _unpacked(index: ImageIndex) -> tuple[bytes, _Rows, list[Layout]]:
+    """The image's head, its rows and the layouts of its streams."""
+    if index.format == 1:
+        return index.head, np.frombuffer(index.table, _ROW_OF_FORMAT_1), [Layout(0, [])] * len(index.streams)
+    rows = np.frombuffer(unpack(index.table), _ROW).copy()
+    rows["page"] = rows["page"].cumsum(dtype=np.uint32)
+    return unpack(index.head), rows, index.layouts
 
 
 class StoredImage:
@@ -301,7 +354,8 @@ class StoredImage:
     def __init__(self, reader: CheckpointReader, extents: Iterable[Extent], block: int) -> None:
         self._reader, self._extents = reader, {extent.kind: extent for extent in extents if extent.block == block}
         self._index = decode_index(reader.piece(self._extents["image"]))
-        self.record = self._index.record
+        self._head, self._rows, layouts = _unpacked(self._index)
+        self._layouts, self.record = dict(zip(self._index.streams, layouts, strict=True)), self._index.record
 
     def read(self) -> Image:
         """The paths of its files are those of the host that saved it. `copy_file` gives any that this host lacks."""
@@ -315,36 +369,36 @@ class StoredImage:
         """
         bases = {one for image in images for one in image._index.streams[:1]}
 
-        def read(stream: Span, part: Span) -> memoryview:
+        def read_part(stream: Span, part: Span) -> memoryview:
             chunks = images[0]._reader.chunks
             if shared and stream in bases and stream.length <= shared_chunks.MOST_BYTES:
                 return shared_chunks.read_shared(chunks, shared, stream, part)
             return chunks.read(part)
 
-        tables = [image._index.rows for image in images]
-        flats = [fresh_bytes(len(rows) * PAGE_BYTES) for rows in tables]
-        needs = defaultdict[tuple[Span, int], list[_Need]](list)  # by stream and chunk
-        for image, rows, flat in zip(images, tables, flats, strict=True):
+        def read(stream: Span, group: Sequence[_Need]) -> tuple[int, NDArray[np.uint8]]:
+            first, last = int(min(need.places[0] for need in group)), int(max(need.places[-1] for need in group))
+            return first, read_pages(partial(read_part, stream), stream, layouts[stream], first, last + 1)
+
+        flats = [fresh_bytes(len(image._rows) * PAGE_BYTES) for image in images]
+        layouts = {one: layout for image in images for one, layout in image._layouts.items()}
+        needs = defaultdict[tuple[Span, int], list[_Need]](list)  # by stream and frame
+        for image, flat in zip(images, flats, strict=True):
             for number, stream in enumerate(image._index.streams):
-                for chunk, slots in _by_chunk(rows, number):
-                    needs[stream, chunk].append(_Need(flat, slots, rows["page"][slots]))
-        parts = [_covering(stream, group) for (stream, _), group in needs.items()]
-        contents = in_background(partial(read, stream, part) for (stream, _), part in zip(needs, parts, strict=True))
-        for part, group, data in zip(parts, needs.values(), contents, strict=True):
+                for frame, slots in _by_frame(image._rows, number):
+                    needs[stream, frame].append(_Need(flat, slots, image._rows["page"][slots]))
+        contents = in_background(partial(read, stream, group) for (stream, _), group in needs.items())
+        for group, (first, pages) in zip(needs.values(), contents, strict=True):
             for flat, slots, places in group:
-                _as_pages(flat)[slots] = _as_pages(data)[places - part.offset // PAGE_BYTES]
-            del data
+                as_pages(flat)[slots] = pages[places - first]
+            del pages
         whole = [image._complete(flat) for image, flat in zip(images, flats, strict=True)]
         return_free_heap()
         return whole
 
     def _complete(self, flat: memoryview) -> Image:
-        index, rows = self._index, self._index.rows
-        if index.from_state:
+        if self._index.from_state:
             self._put_back_state(flat)
-        (known := KnownHashes(len(rows))).halves.view(HASH)[:, 0] = rows["hash"]
-        known.halves[rows["stream"] == NOT_STORED] = 0  # those that the state covers are not zeros
-        return Image(index.head, flat, [file for file, _ in index.files], known)
+        return Image(self._head, flat, [file for file, _ in self._index.files], KnownHashes(len(self._rows)))
 
     def _put_back_state(self, pages: memoryview) -> None:
         read = self._reader.ranges_of(self._extents["state"])
@@ -364,25 +418,16 @@ class StoredImage:
 
 
 class _Need(NamedTuple):
-    """The pages that one image takes from one chunk of a stream."""
+    """The pages that one image takes from one frame of a stream."""
 
     flat: memoryview
     slots: Numbers  # in the image
     places: Numbers  # in the stream, in rising order
 
 
-def _by_chunk(rows: _Rows, stream: int) -> Iterator[tuple[int, Numbers]]:
-    """Each chunk of the stream that an image uses, with the slots of the pages that it holds."""
+def _by_frame(rows: _Rows, stream: int) -> Iterator[tuple[int, Numbers]]:
+    """Each frame of the stream that an image uses, with the slots of the pages that it holds."""
     slots = np.flatnonzero(rows["stream"] == stream)
     slots = slots[np.argsort(rows["page"][slots], kind="stable")]
-    chunks, firsts = np.unique(rows["page"][slots] // (CHUNK_BYTES // PAGE_BYTES), return_index=True)
-    return zip(chunks.tolist(), np.split(slots, firsts[1:]), strict=True)
-
-
-def _covering(stream: Span, needs: Sequence[_Need]) -> Span:
-    first, last = int(min(need.places[0] for need in needs)), int(max(need.places[-1] for need in needs))
-    return stream.part(first * PAGE_BYTES, (last + 1 - first) * PAGE_BYTES)
-
-
-def _as_pages(data: memoryview) -> NDArray[np.uint8]:
-    return np.frombuffer(data, np.uint8).reshape(-1, PAGE_BYTES)
+    frames, firsts = np.unique(rows["page"][slots] // FRAME_PAGES, return_index=True)
+    return zip(frames.tolist(), np.split(slots, firsts[1:]), strict=True)
