@@ -34,7 +34,7 @@ from ebbtide.control.settings import PoolSettings, Settings
 from ebbtide.control.shell.server import serve
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
-from tests.control.crowd import TOKEN, Crowd, CrowdProvider, Post, settings_for
+from tests.control.crowd import EVERY_CROWD, TOKEN, Crowd, CrowdProvider, Post, settings_for
 
 JOBS, MACHINES = 400, 1000
 CORES_IN_USE = 100.0  # by a job that shares
@@ -48,7 +48,11 @@ T = TypeVar("T")
 
 
 def poster(queues: list[Any]) -> Post:
-    return lambda subject, *call: queues[zlib.crc32(subject.encode()) % len(queues)].put(call)
+    def post(subject: str, *call: object) -> None:
+        for queue in queues if subject == EVERY_CROWD else [queues[zlib.crc32(subject.encode()) % len(queues)]]:
+            queue.put(call)
+
+    return post
 
 
 def run_controller(settings: Settings, queues: list[Any]) -> None:

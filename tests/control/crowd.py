@@ -3,6 +3,7 @@
 import asyncio
 import random
 import time
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from tests.control.standins import StandInAgent, StandInCloud, StandInCoordinato
 TOKEN = "a-token"
 
 Post = Callable[..., None]  # (subject, method, *arguments): calls a method of the crowd that hosts the subject
+EVERY_CROWD = ""  # as a subject
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Orders | Directive).decode
@@ -138,11 +140,23 @@ class Crowd:
         self.agents: dict[str, StandInAgent] = {}
         self.coordinators: dict[tuple[str, int], StandInCoordinator] = {}
         self.traits: dict[str, object] = {}  # attributes that every coordinator is given
+        self._uses: dict[str, float] = {}  # of all crowds' jobs that share
+        self._slowdowns: dict[str, dict[str, float]] = defaultdict(dict)  # of its own jobs, by machine
+        self._slowing: dict[str, dict[str, float]] = {}  # what each of its machines has last posted, by job
         self._controllers, self._slots, self._save_every = controllers, slots, save_every
         self._callers: dict[object, _Caller | asyncio.TimerHandle] = {}
 
     def tell(self, traits: dict[str, object]) -> None:
         self.traits |= traits
+
+    def note_use(self, job: str, use: float | None) -> None:
+        if use is None:
+            self._uses.pop(job, None)
+        else:
+            self._uses[job] = use
+
+    def note_slowdown(self, job: str, machine: str, slowdown: float) -> None:
+        self._slowdowns[job][machine] = slowdown
 
     def boot(self, instance: Instance, identity: Identity, boot_s: float) -> None:
         self._callers[instance.id] = asyncio.get_running_loop().call_later(boot_s, self._enlist, instance, identity)
@@ -150,6 +164,7 @@ class Crowd:
     def coordinate(self, order: TaskOrder, identity: Identity) -> None:
         key = order.job, order.task
         coordinator = self.coordinators[key] = StandInCoordinator(order, self.coordinators, self._save_every)
+        coordinator.slowdowns = self._slowdowns[order.job]
 
         def hear(directive: Directive) -> bool:
             vars(coordinator).update(self.traits)
@@ -158,12 +173,16 @@ class Crowd:
 
         def report() -> object:
             coordinator.advance(time.time())
+            if coordinator.in_charge and coordinator.use != self._uses.get(order.job):
+                self.post(EVERY_CROWD, "note_use", order.job, coordinator.use)
             return coordinator.report(time.time())
 
         self._callers[key] = _Caller(self._controllers, identity, hear, report)
 
     def stop(self, key: str | tuple[str, int]) -> None:
         gone = (self.agents if isinstance(key, str) else self.coordinators).pop(key, None)
+        if isinstance(key, str):
+            self._post_slowdowns(key, {})
         for task, order in gone.tasks.items() if isinstance(gone, StandInAgent) else ():
             if order.role == "coordinator":
                 self.post(order.job, "stop", task)
@@ -190,4 +209,14 @@ class Crowd:
                     self.post(key[0], "stop", key)
             return agent.changed
 
-        self._callers[instance.id] = _Caller(self._controllers, identity, hear, agent.report)
+        def report() -> object:
+            self._post_slowdowns(instance.id, agent.measure(time.time(), self._uses))
+            return agent.report()
+
+        self._callers[instance.id] = _Caller(self._controllers, identity, hear, report)
+
+    def _post_slowdowns(self, machine: str, slowdowns: dict[str, float]) -> None:
+        before, self._slowing[machine] = self._slowing.get(machine, {}), slowdowns
+        for job in before.keys() | slowdowns.keys():
+            if before.get(job, 1.0) != slowdowns.get(job, 1.0):
+                self.post(job, "note_slowdown", job, machine, slowdowns.get(job, 1.0))

@@ -165,6 +165,7 @@ class World:
             del self.coordinators[key]
         for coordinator in self.coordinators.values():
             coordinator.advance(self.now)
+        self._measure()
         if not self.running or self.paused:
             return
         if self.now - self._ticked_at >= self.core.tick_s - 1e-3:
@@ -179,6 +180,15 @@ class World:
                 accepted = self.core.job_report(self.now, coordinator.name, coordinator.report(self.now))
                 self._deliver(key, self._frames.get(key) if accepted else None)
         self.flush()
+
+    def _measure(self) -> None:
+        leading = {job: one for (job, _), one in self.coordinators.items() if one.in_charge and one.use is not None}
+        uses = {job: coordinator.use for job, coordinator in leading.items()}
+        for coordinator in leading.values():
+            coordinator.slowdowns.clear()
+        for machine, agent in self.agents.items():
+            for job, slowdown in agent.measure(self.now, uses).items():
+                leading[job].slowdowns[machine] = slowdown
 
     def flush(self) -> None:
         if self._uncommitted is None and self.core.pending:

@@ -22,7 +22,7 @@ class Worker(WorkerShell):
         habits = Habits(
             refusal=lambda shell, rank, capture: "a child is ending" if (capture.hold + world.seed) % 7 == 0 else None,
             has_typo=lambda shell: order.job in world.typos and job.model != "program",
-            cost_s=lambda shell, rank, step: world.faults.count_slowness(shell, job.step_s),
+            cost_s=lambda shell, rank, step: self._compute(world.faults.count_slowness(shell, job.step_s)),
             shares_files=world.seed % 3 == 0,
         )
         super().__init__(world.ground, agent.host, order, job, habits)
@@ -30,6 +30,17 @@ class Worker(WorkerShell):
         self.upload_s = 0.2 if order.task % 5 == 2 else 0.0
         self._lease_renewal = LeaseRenewal(lambda: agent.core.serving(self.kernel.now), self.kernel.now)
         self.on_message = self._on_message
+
+    @property
+    def shares(self):
+        directives = (
+            other.core.attempt.directive for other in self.links.values() if other.order.role == "coordinator"
+        )
+        return any(directive and directive.claim is not None for directive in directives)
+
+    def _compute(self, cost_s):
+        self.agent.taken_s += cost_s / self.speed * self.shares
+        return cost_s
 
     def _on_message(self, sender, message):
         if type(message) in (peer.Go, peer.Probe) and message.serving:
@@ -73,6 +84,8 @@ class Agent(Process):
         self.room, self.keepers, self._keeper_ports = Room(ROOM_BYTES), {}, {}
         self._launch_specs = {}
         self._serial = 0
+        self.taken_s = 0.0  # by the ranks of sharing jobs, since the last heartbeat
+        self._core_s, self._idle_s, self._measured_at = 0.0, 0.0, self.kernel.now
         self.after(0, self._heartbeat)
 
     @property
@@ -120,8 +133,17 @@ class Agent(Process):
     def _heartbeat(self):
         self.after(HEARTBEAT_S, self._heartbeat)
         self._name_coordinators()
+        self._measure()
         self._carry_out(self.core.tick(self.kernel.now))
         self._report()
+
+    def _measure(self):
+        """Model ranks do not slow each other, so those of a full machine can take more than it has."""
+        passed_s, slots = self.kernel.now - self._measured_at, self.world.slots
+        whole = sum(task.order.role == "worker" and not task.shares for task in self.tasks)
+        self._core_s += slots * passed_s
+        self._idle_s += max((slots - whole) * passed_s - self.taken_s, 0.0)
+        self.taken_s, self._measured_at = 0.0, self.kernel.now
 
     def _name_coordinators(self):
         """As each real task does whenever its coordinator changes."""
@@ -137,7 +159,8 @@ class Agent(Process):
             self._serial += 1
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
             facts = core.tasks(), core.launch_specs(), core.ends_at is not None
-            self.uplink.send(MachineReport(*who, *facts, keepers=dict(self._keeper_ports)))
+            totals = {"core_s": self._core_s, "idle_s": self._idle_s}
+            self.uplink.send(MachineReport(*who, *facts, **totals, keepers=dict(self._keeper_ports)))
 
     def _obey(self, orders):
         self._carry_out(self.core.apply_orders(orders, self.kernel.now))

@@ -19,12 +19,12 @@ from ebbtide.lab.workload.costs import Costs
 from ebbtide.lab.workload.format import Job
 from ebbtide.lab.workload.report import JobOutcome, Resize
 from ebbtide.model.load import Curve, Load
+from ebbtide.protocol.control import SAVE_SHARE
 from ebbtide.runtime.coordinator.checkpointer import (
     COPY_SHARE,
     IMAGES_SHARE,
     STORE_SHARE,
     THRIFTY_INTERVALS,
-    WANTED_SHARE,
 )
 
 CALIBRATION = 8  # iterations
@@ -71,6 +71,7 @@ class VirtualJob:
         self._pause_s = self._paused_s = 0.0  # still to come, and already spent in this iteration
         self._own_s = self._start_s = self._iteration_s = self._busiest = 0.0
         self._pace = Pace(0.0, 0.0, 1.0, 1.0)
+        self._probes_s: dict[str, float] = {}
         self._slow_machines: list[str] = []
         sizes = np.arange(job.limits.min_workers, min(job.limits.max_workers, self._ranks.count) + 1)
         shares = np.maximum(np.ceil(self._ranks.count / sizes) / self._ranks.count, self._ranks.shares.max())
@@ -140,10 +141,9 @@ class VirtualJob:
 
     def load(self) -> Load:
         """What the coordinator would report."""
-        job, totals, ranks, machines, size = self.job, self.totals, self._ranks, self._machines, len(self.tasks)
+        job, totals, ranks, size = self.job, self.totals, self._ranks, len(self.tasks)
         recent = self._work_s[max(totals.iterations - 4, 0) : max(totals.iterations, 1)]
         work_s, baseline_s = sum(recent) / len(recent), self._bias * totals.fixed_s
-        numbers = {name: machines.numbers[name] for name in set(self.tasks.values())}
         assert self.layout
         return Load(
             iterations=totals.iterations,
@@ -170,9 +170,7 @@ class VirtualJob:
             state_bytes=job.blocks * job.block_bytes,
             overhead_bytes=ranks.count * self._charges.rank_bytes,
             turn_s=(work_s + job.serial_s) / (size * self._waits),
-            probes_s={
-                name: PROBE_S * machines.slowness.item(n) / machines.speeds.item(n) for name, n in numbers.items()
-            },
+            probes_s=self._probes_s,
             calibrating=totals.iterations < CALIBRATION,
             slow_machines=self._slow_machines,
         )
@@ -208,13 +206,14 @@ class VirtualJob:
             self._pause_s += ranks * self._rank_bytes / charges.restore_bytes_per_s
 
     def _review(self, now: float) -> None:
-        """Follows the hot spot, and rebalances if that is worth a handoff."""
+        """Follows the hot spot, and on whole cores rebalances if that is worth a handoff."""
         drifts = bool(self.job.hot and self.job.hot.drift)
         self._review_at_s = now + REVIEW_S if drifts else math.inf
         if drifts:
             self._ranks.move_hot_spot(self.totals.iterations)
         owners, speeds = self._even_map(self.tasks), self._speeds(self.tasks)
-        if self._ranks.longest(self._owners, speeds) > WORTH_REBALANCING * self._ranks.longest(owners, speeds):
+        gain = self._ranks.longest(self._owners, speeds) / self._ranks.longest(owners, speeds)
+        if self._rebalances and not self._shares and gain > WORTH_REBALANCING:
             self._hand_off(now, self.tasks, owners)
         else:
             self._lay_out()
@@ -237,7 +236,7 @@ class VirtualJob:
         copy_s, store_s = state_bytes / size / charges.copy_bytes_per_s, state_bytes / charges.store_bytes_per_s
         images_s = copy_s + self._ranks.count / size * charges.copy_rank_s
         gaps_s = charges.save_every_s, copy_s / COPY_SHARE, images_s / IMAGES_SHARE, store_s / STORE_SHARE
-        self._save_at_s = now + max(*gaps_s, min(images_s / WANTED_SHARE, THRIFTY_INTERVALS * charges.save_every_s))
+        self._save_at_s = now + max(*gaps_s, min(images_s / SAVE_SHARE, THRIFTY_INTERVALS * charges.save_every_s))
         return charges.checkpoint_s + images_s
 
     def _numbers(self, tasks: Mapping[int, str]) -> list[int]:
@@ -246,9 +245,7 @@ class VirtualJob:
 
     def _speeds(self, tasks: Mapping[int, str]) -> list[float]:
         """By worker, as the coordinator takes them. On shared cores it leaves uneven machines to the controller."""
-        numbers = self._numbers(tasks)
-        speeds: list[float] = (self._machines.speeds[numbers] / self._machines.slowness[numbers]).tolist()
-        return [1.0] * len(numbers) if self._shares else speeds
+        return [1.0 if self._shares else self._machines.speed(number) for number in self._numbers(tasks)]
 
     def _even_map(self, tasks: Mapping[int, str]) -> Numbers:
         speeds = self._speeds(tasks)
@@ -266,5 +263,6 @@ class VirtualJob:
         rank_s = charges.block_s + charges.exchange_s * (self._waits - 1)
         self._own_s = size * charges.iteration_s + self._ranks.count * rank_s
         self._busiest = float(np.bincount(self._owners, self._ranks.shares).max())
-        names = sorted(set(self.tasks.values()))
-        self._slow_machines = [name for name in names if machines.slowness[machines.number(name)] >= WORTH_LEAVING]
+        numbers = {name: machines.number(name) for name in self.tasks.values()}
+        self._probes_s = {name: PROBE_S / machines.speed(n) for name, n in numbers.items()}
+        self._slow_machines = [name for name, n in numbers.items() if machines.slowness[n] >= WORTH_LEAVING]

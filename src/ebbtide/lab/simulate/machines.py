@@ -82,6 +82,9 @@ class Machines:
             self.core_s, self.idle_s = np.append(self.core_s, 0.0), np.append(self.idle_s, 0.0)
         return self.numbers[machine]
 
+    def speed(self, number: int) -> float:
+        return float(self.speeds[number] / self.slowness[number])
+
     def run(self, seconds: float, layouts: Sequence[Layout], needs: Sequence[Need]) -> list[Pace]:
         """Divides the machines among these jobs for so long, and adds to the machines' totals."""
         arranged, count = self._arrangement, len(self.numbers)
