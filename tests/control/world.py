@@ -276,7 +276,7 @@ class World:
                 self._stored(f"seats/{peer[0]}", records.TasksRecord),
             )
             assert (message.term, message.assignment) == (job.term, tasks.assignment)
-            assert message.claim == tasks.claim
+            assert message.shares == (tasks.need is not None)
             assert message.saved == (job.checkpoints[-1] if job.checkpoints else None)
             return
         if message.released:
@@ -284,8 +284,8 @@ class World:
             return
         assert message.incarnation == self._stored(f"agents/{peer}", records.AgentRecord).incarnation
         workers = [order.job for order in message.tasks if order.role == "worker"]
-        claims = [self._stored(f"seats/{job}", records.TasksRecord).claim for job in workers]
-        assert sum(1 if claim is None else LEAST_SHARE for claim in claims) <= self.slots_of(peer)
+        needs = [self._stored(f"seats/{job}", records.TasksRecord).need for job in workers]
+        assert sum(1 if need is None else LEAST_SHARE for need in needs) <= self.slots_of(peer)
         for order in message.tasks:
             assert self._stored(f"seats/{order.job}", records.TasksRecord).seats[order.task].machine == peer
             assert self._stored(f"jobs/{order.job}", records.JobRecord).term == order.term

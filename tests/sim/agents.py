@@ -36,7 +36,7 @@ class Worker(WorkerShell):
         directives = (
             other.core.attempt.directive for other in self.links.values() if other.order.role == "coordinator"
         )
-        return any(directive and directive.claim is not None for directive in directives)
+        return any(directive and directive.shares for directive in directives)
 
     def _compute(self, cost_s):
         self.agent.taken_s += cost_s / self.speed * self.shares
