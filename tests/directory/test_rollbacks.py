@@ -54,6 +54,22 @@ def test_the_journal_reaches_back_to_the_older_checkpoint_without_the_store(tmp_
     assert sorted(os.listdir(tmp_path / "shared/job")) == ["2"]
 
 
+def test_an_old_file_that_comes_to_a_name_which_was_missing_is_not_taken_for_a_new_one(tmp_path):
+    job = Job(tmp_path)
+    job.ranks[0].write("old", b"saved")
+    job.save()
+    job.ranks[1].write("new", b"needs no record of its own")
+    job.ranks[1].remove("new")
+    late = job.ranks[0].late = []
+    with pytest.raises(InterruptedError):
+        job.ranks[0].rename("old", "new")
+    late[0]()  # its worker has yet to hear that the call has returned
+    job.ranks[1].overwrite("new", b"spoilt")
+    job.store.blobs.delete(job.store.blobs.keys("jobs/job/written/"))
+    job.restart()
+    assert job.ranks[2].read("old") == b"saved"
+
+
 def test_neither_a_zombies_write_nor_its_lock_reaches_the_new_attempt(tmp_path):
     job = Job(tmp_path)
     (zombie := job.ranks[0]).write("dump", b"right")
