@@ -304,21 +304,6 @@ def the_clouds_statement_is_missing(h):
     h.drop_file(h.first("cloud", "open"))
 
 
-@caught_by("keeps-claim")
-def a_resize_cuts_a_claim(h):
-    h.first("controller", "assignment", request="grow")["claim"] = 0.5
-
-
-@caught_by("keeps-claim")
-def a_shrink_cuts_more_of_a_claim_than_the_job_gives_up(h):
-    h.first("controller", "assignment", request="shrink")["claim"] = 0.5
-
-
-@caught_by("keeps-claim")
-def a_claim_is_cut_while_the_workers_stay(h):
-    h.first("controller", "assignment", request="grow").update(e="claim", claim=0.5)
-
-
 @caught_by("keeps-size")
 def a_shortage_shrinks_a_job(h):
     assignment = h.first("controller", "assignment", request="grow")

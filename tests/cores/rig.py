@@ -175,7 +175,7 @@ class SharedMachine(Rig):
             rebalance=False,
             # Each save holds the ranks for a time that `speed` cannot shorten, so only the first comes sooner.
             save_every_s=SAVE_EVERY_S * (self.launch_specs[report.job].speed if job.saved else 1),
-            claim=job.claim,
+            shares=job.claim is not None,
             lag_s=job.lag_s,
         )
         link.send(msgspec.msgpack.encode(directive))

@@ -30,7 +30,7 @@ def test_a_job_that_does_not_share_keeps_whole_cores(heard):
 
 
 def test_setup_and_restore_have_a_slack(heard):
-    stage = Stage(Ring(8, 10**9), 2, claim=1.0)
+    stage = Stage(Ring(8, 10**9), 2, shares=True)
     assert stage.run(until=lambda: stage.saved)
     stage.begin_term(2)
     assert stage.run(until=lambda: heard[-1].restore)
@@ -41,7 +41,7 @@ def test_setup_and_restore_have_a_slack(heard):
 def test_the_slack_allows_for_the_doubt_in_the_baseline(heard, monkeypatch):
     load, times = PerformanceModel.load, {"baseline_s": 110, "doubt_s": 10, "wall_s": 100}
     monkeypatch.setattr(PerformanceModel, "load", lambda *args: structs.replace(load(*args), **times))
-    Stage(Ring(8, 10**9), 2, claim=1.0).run_to(3)
+    Stage(Ring(8, 10**9), 2, shares=True).run_to(3)
     assert heard[-1].slack_s == pytest.approx(10)
 
 

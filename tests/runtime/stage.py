@@ -21,8 +21,8 @@ def six_ranks(model, workers=3, seed=0, iterations=200, **options):
 
 
 class Stage:
-    def __init__(self, job, workers, seed=0, stall_s=600.0, rebalance=False, claim=None):
-        self.job, self._rebalance, self._claim = job, rebalance, claim
+    def __init__(self, job, workers, seed=0, stall_s=600.0, rebalance=False, shares=False):
+        self.job, self._rebalance, self._shares = job, rebalance, shares
         self.kernel = Kernel(seed)
         self.ground = Ground(self.kernel)
         self.checkpoints = CheckpointStore(self.ground.blobs, "j")
@@ -148,7 +148,7 @@ class Stage:
             keep_from=self.saves[-2].iteration if len(self.saves) > 1 else 0,
             limits=self.spec.limits,
             rebalance=self._rebalance,
-            claim=self._claim,
+            shares=self._shares,
             save_now=self.save_now,
             limit_s=self.limit_s,
             edits=tuple(self.edits),

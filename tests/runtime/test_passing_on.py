@@ -86,7 +86,7 @@ def test_a_part_that_comes_as_the_successor_is_named_is_not_lost(slow, ends_earl
 # What a successor may begin afresh: its own process's state, what is idle at a succession or is sent again, and
 # counts that only pace retries.
 NOT_INHERITED = {
-    "": "order phase directive created_at directive_heard_at predecessor out rounds meter claim program",
+    "": "order phase directive created_at directive_heard_at predecessor out rounds meter program",
     "reconfig": "places layout handoff assignment settled gone connected bandwidth _task _out _resized_at "
     "_prepare_s _refused_at _immovable_s",
     "holds": "current placement_number _out _edits _placement _released _retry_at _refusals _capture_s _ending_since",

@@ -4,9 +4,8 @@ import math
 import re
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
-from itertools import combinations
 
-from ebbtide.control.core import outbox, records
+from ebbtide.control.core import records
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import ENDED, ScaleStatus, job_id
 from ebbtide.scheduler import ledger_records as pool
@@ -17,7 +16,6 @@ from tests.sim.ring import expected_printout, reference, stored_printout
 from tests.sim.tasks import MemoryBlobs, TaskShell, published
 
 MOST_WORKERS_A_CORE = 16
-OVERBOOKING = 0.05  # of a machine's cores, where a claim does not divide evenly
 LEAK_S = 120.0
 ABANDONED_S = 60.0
 HARMLESS_S = 1.2  # a task or machine that is out of action for no longer than this excuses nothing
@@ -42,7 +40,7 @@ class Task:
     vital: bool  # it founded its attempt, or a switch that involves it has begun
     until: float = math.inf
     lost: bool = False
-    shares: bool = False  # its job has a claim, and not a whole core for each worker
+    shares: bool = False  # cores with other jobs
     only_saves: bool = False  # it may run no rank, and so takes no core
     started: bool = False
     in_charge: bool = False
@@ -71,8 +69,6 @@ class Job:
     record: records.JobRecord | None = None
     tasks: dict[int, Task] = field(default_factory=dict)
     held: list[int] = field(default_factory=list)
-    claim: float | None = None
-    assigned: list[str] = field(default_factory=list)  # the machine of each worker of its newest assignment
     attempts: dict[int, Attempt] = field(default_factory=dict)
     needs: dict[str, list[str]] = field(default_factory=dict)  # the objects that each checkpoint names
     images: set[str] = field(default_factory=set)  # those of them that only a restore reads
@@ -95,7 +91,6 @@ class Judge:
         self._keys = set()
         self._fates = {}
         self._preempted = self._torn_down = False
-        self._steps_left, self._cut_short = 0, False  # of the newest commit; and whether any was left unfinished
         self.blobs = MemoryBlobs()  # a way in that no fault closes
         self.blobs.objects = world.ground.blobs.objects
         self.copies = CopyJudge(self, demand)
@@ -137,10 +132,6 @@ class Judge:
         held = [job.tasks[number] for job in self.jobs.values() for number in job.held]
         for machine in {task.machine for task in held}:
             self._check_room(machine, "has on record", [task for task in held if task.machine == machine])
-        self._steps_left -= 1
-        # Between two steps of one commit, a grant may be on record before the one that frees its cores.
-        if outbox.MAX_STEP_WRITES > 1 or not (self._steps_left or self._cut_short):
-            self._check_claims_fit()
         for task in held:
             demand(task.lost or task.machine not in self._releasing, "%s is released with a live task", task.machine)
 
@@ -157,8 +148,6 @@ class Judge:
 
     def deciding(self, leader_term, batch):
         """A leader ends no attempt without the checkpoints that were announced before it took over."""
-        self._cut_short |= self._steps_left != 0
-        self._steps_left = len(batch.steps)
         for event, facts in batch.notes:
             if event == "assignment" and not facts["only_saves"]:
                 self.jobs[facts["job"]].granted.add(facts["term"])
@@ -222,27 +211,6 @@ class Judge:
         shares = Counter(task.shares for task in tasks if task.role == "worker" and not task.only_saves)
         fits = shares[False] + shares[True] / MOST_WORKERS_A_CORE <= self.world.slots
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
-
-    def _check_claims_fit(self):
-        """The claims of any group of jobs fit in the cores that workers with whole ones leave on its own machines."""
-        whole, sharers = Counter(), []
-        for job in (job for job in self.jobs.values() if job.held and not job.record.only_saves):
-            if job.claim is None:
-                whole.update(job.assigned)
-            else:  # its leavers' machines count too, since they stay if the assignment is declined
-                tasks = [job.tasks[task] for task in job.held]
-                sharers.append((job.claim, {task.machine for task in tasks if task.role == "worker"}))
-        for group in (group for count in range(len(sharers)) for group in combinations(sharers, count + 1)):
-            claimed, shared = sum(claim for claim, _ in group), sorted(set().union(*(on for _, on in group)))
-            cores = sum(self.world.slots * (1 + OVERBOOKING) - whole[machine] for machine in shared)
-            demand(claimed <= cores + 1e-3, "%.2f cores are claimed, of the %.2f on %s", claimed, cores, shared)
-
-    def _check_claim(self, facts):
-        """A claim is cut only as far as the job asks."""
-        if facts["claim"] is not None:
-            self.world.marks["a job is given a claim on shared cores"] += 1
-            owed = min(facts["had_cores"], facts["wanted_cores"])
-            demand(facts["claim"] >= owed - 1e-3, "the claim of %s is cut: %s", facts["job"], facts)
 
     def _serves(self, agent):
         """Whether the agent has a part in an attempt that iterates, or is in a first or last round of any length."""
@@ -358,10 +326,9 @@ class Judge:
                 size, least = len(facts["workers"]), self.jobs[facts["job"]].record.limits.min_workers
                 kept = self._preempted or size >= min(facts["before"], facts["wanted"])
                 demand(size >= least and kept, "%s is made smaller than it wants to be", facts["job"])
-                if facts["before"] and not self._preempted:
-                    self._check_claim(facts)
-            case "claim":
-                self._check_claim(facts)
+                self.world.marks["a job that shares cores is moved"] += bool(facts["before"] and facts["need"])
+            case "need":
+                self.world.marks["a job begins to share" if facts["need"] else "a job returns to whole cores"] += 1
             case "asking" if facts["verb"] in ("cancel", "suspend", "resume", "change_limits"):
                 self.jobs[facts["args"][0]].asked.add(facts["verb"])
             case "asking" if facts["verb"] == "tear_down":
@@ -459,7 +426,7 @@ class Judge:
             task = job.tasks.setdefault(number, Task(record.term, stored.machine, stored.role, now, founding))
             demand(task.term == record.term, "task %d outlives its attempt", number)
             task.only_saves = record.only_saves
-            task.lost, task.shares = stored.lost is not None, new.claim is not None
+            task.lost, task.shares = stored.lost is not None, new.need is not None
         for number in set(job.held).difference(new.seats):
             task = job.tasks[number]
             task.until = now
@@ -468,10 +435,7 @@ class Judge:
                 uploads = {iteration for iteration, _ in task.uploads} - job.attempts[task.term].given_up
                 needed = named or task.blocks or task.unacknowledged or task.unsaved or uploads or task.in_charge
                 demand(not needed, "task %d is freed too soon: %s", number, task)
-        job.held, job.claim = list(new.seats), new.claim
-        job.assigned = (
-            [new.seats[task].machine for task in new.assignment.workers if task in new.seats] if new.seats else []
-        )
+        job.held = list(new.seats)
 
     def _troubled(self, name, number, task):
         spans = [*self._troubles[task.machine], *self._troubles[name, number]]
