@@ -1,6 +1,6 @@
 """Times one pass of the allocator, in CPU milliseconds, in the situations that cost it most.
 
-Jobs that share have two workers for each core that they claim, and are spread over about 12 machines each.
+Jobs that share have two workers for each core of their room.
 """
 
 import random
@@ -22,13 +22,16 @@ SLOTS = 16
 NOW = 1000.0
 REPEATS = 5
 SETTLING_PASSES = 6
-SPREAD = 0.4
 WAITING = 10_000
 QUOTA_A_JOB = 50  # cores; the average job has 38
 
 
+def sharing_for(cores: float) -> Sharing:
+    return Sharing(cores, 0.9 * cores, 0.9 * cores, has_spare_ranks=True)
+
+
 def scaled(demand: Demand, workers: float, cores: float) -> Demand:
-    sharing = demand.sharing and replace(demand.sharing, claim=cores * demand.sharing.claim)
+    sharing = demand.sharing and sharing_for(cores * demand.sharing.cores)
     return replace(demand, size=int(workers * demand.size), sharing=sharing)
 
 
@@ -43,9 +46,9 @@ SITUATIONS: dict[str, Callable[[Demand], Demand]] = {
     "all want to triple": lambda d: scaled(d, 3, 3),
     "all want to triple, with a quota for each 13 jobs": lambda d: tripled_under_quota(d, 13),
     "all want to triple, with a quota for each 2 jobs": lambda d: tripled_under_quota(d, 2),
-    "all claims triple": lambda d: replace(d, claim=d.claim and d.claim / 3),
-    "all claims want to double": lambda d: scaled(d, 1, 2),
-    "all begin to share": lambda d: replace(d, size=3 * d.size // 2, sharing=Sharing(0.7 * d.size, spread=0.25)),
+    "all needs double": lambda d: scaled(d, 1, 2),
+    "all needs halve": lambda d: scaled(d, 1, 0.5),
+    "all begin to share": lambda d: replace(d, size=3 * d.size // 2, sharing=sharing_for(0.7 * d.size)),
     "all halve": lambda d: scaled(d, 0.5, 0.5),
     "all recover": lambda d: replace(d, stage=Stage.RECOVERING, held={}),
 }
@@ -64,11 +67,11 @@ def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[De
     draw.shuffle(sizes)
     new = {f"j{n}": Demand(f"j{n}", Limits(size, 4, 200), Stage.NEW, 0.0, size) for n, size in enumerate(sizes)}
     for job, demand in new.items() if share else ():
-        sharing = Sharing(demand.size, spread=SPREAD)
-        new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, claim=demand.size)
+        sharing = sharing_for(demand.size)
+        new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, need=sharing.need)
     for _ in range(SETTLING_PASSES):
         for g in Allocator().plan(NOW, ledger, list(new.values())).grants:
-            placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "claim": g.claim}
+            placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "need": g.need}
             new[g.job] = replace(new[g.job], stage=Stage.RUNNING, **placed)
     assert all(demand.stage is Stage.RUNNING for demand in new.values())
     return ledger, list(new.values())
@@ -92,7 +95,7 @@ def run(times: float) -> None:
         situations = {name: list(map(change, running)) for name, change in SITUATIONS.items()}
         situations |= {"10,000 wait": with_queue(running, None), "10,000 wait, and preempt": with_queue(running, 1)}
         for name, demands in situations.items():
-            if ("begin" if share else "claims") in name:
+            if ("begin" if share else "needs") in name:
                 continue
             times_ms = []
             for _ in range(REPEATS):
@@ -102,5 +105,5 @@ def run(times: float) -> None:
             print(
                 f"  {name}: median {statistics.median(times_ms):.1f} ms,"
                 f" worst {max(times_ms):.1f} ms"
-                f" ({len(plan.grants)} grants, {len(plan.claims)} claims, {len(plan.waits)} waits)"
+                f" ({len(plan.grants)} grants, {len(plan.needs)} needs, {len(plan.waits)} waits)"
             )

@@ -1,4 +1,4 @@
-"""The real ledger and allocator against the simulated cloud's accounts, with jobs that only hold workers and claims.
+"""The real ledger and allocator against the simulated cloud's accounts, with jobs that only hold workers.
 
 Every second it checks what must always hold, so each test proves those too.
 """
@@ -19,12 +19,17 @@ from ebbtide.lab.workload.format import Cloud
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, Actions, Machine, State
-from ebbtide.scheduler.occupancy import OVERBOOKING
 from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.settings import PoolSettings
 
 SLOTS = 8
 ROUNDING = 1e-3
+UPPER = 0.9  # every sharing job's upper threshold
+
+
+def sharing_for(cores: float, **more: Any) -> Sharing:
+    """What a job asks for that uses just what it needs."""
+    return Sharing(cores, UPPER * cores, UPPER * cores, **{"has_spare_ranks": True} | more)
 
 
 @dataclass
@@ -44,14 +49,14 @@ class Job:
     grants: list[Grant] = field(default_factory=list)
     arithmetic: str = ""
     sharing: Sharing | None = None  # what it asks for
-    claim: float | None = None  # what it has
+    need: float | None = None  # as recorded, if it shares
     least_share: float = 0.0  # of a core's memory, that each worker really takes
     declines: int = 0  # this many of its next handoffs fail
     backs_off: bool = False  # while it is recovering, it asks for no machine
     states_memory: ClassVar[bool] = True  # a policy that is still measuring does not
 
-    def share(self, claim: float, least_share: float = 1 / 16, spread: float = 0.25, **more: Any) -> None:
-        self.sharing, self.least_share = Sharing(claim, least_share, spread, **more), least_share
+    def share(self, cores: float, least_share: float = 1 / 16, **more: Any) -> None:
+        self.sharing, self.least_share = sharing_for(cores, least_share=least_share, **more), least_share
 
     @property
     def width(self) -> int:
@@ -59,9 +64,9 @@ class Job:
 
     @property
     def cores(self) -> float:
-        """That it is guaranteed, once its handoff has ended."""
+        """The room that it asks for among its workers, once its handoff has ended."""
         size = sum(self.target.values())
-        return min(self.claim or size, size) * self.width
+        return min(self.sharing.cores, size) if self.sharing and self.need else size * self.width
 
     @property
     def target(self) -> dict[str, int]:
@@ -85,9 +90,7 @@ class Job:
         pinned = [self.pending.coordinator] if self.pending else []
         members = self.pending.workers if self.pending else self.members
         facts = (self.wants, members, self.held, self.coordinator, pinned, self.pending is not None)
-        extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "claim": self.claim, **self.extra}
-        if self.pending:
-            extra["fallback"] = self.members
+        extra = {"arithmetic": self.arithmetic, "sharing": self.sharing, "need": self.need, **self.extra}
         if self.states_memory:
             extra["memory_share"] = max(self.least_share, 1 / 16)
         demand = Demand(self.name, self.limits, self.stage, self.submitted_at, *facts, **extra)
@@ -116,6 +119,8 @@ class Pool:
         self.leader_terms = 0
         self.delivers: Callable[[], str] = lambda: ""  # the arithmetic of the next machine to come up
         self.arithmetic: dict[str, str] = {}
+        self.slowness: dict[str, float] | None = None  # set it, and agents report their idle time
+        self.times: dict[str, tuple[float, float]] = {}
         self.restart()
 
     def slots_of(self, machine: str) -> int:
@@ -148,24 +153,20 @@ class Pool:
         self.until(lambda: job.size == workers and not job.pending)
         return job
 
-    def lend(self, name: str, workers: int, claim: float, fixed: int | None = None, **sharing: Any) -> Job:
+    def lend(self, name: str, workers: int, cores: float, fixed: int | None = None, **sharing: Any) -> Job:
         """Starts a job on whole cores, as every job starts, and then has it share."""
-        job = self.start(name, fixed or math.ceil(claim))
+        job = self.start(name, fixed or math.ceil(cores))
         job.wants = workers
-        job.share(claim, **sharing)
-        self.until(lambda: job.size == workers and job.claim is not None and not job.pending)
+        job.share(cores, **sharing)
+        self.until(lambda: job.size == workers and job.need is not None and not job.pending)
         return job
 
-    def granted(self) -> Counter[str]:
-        """The cores that are guaranteed on each machine, with the serial part of each claim on its own machine."""
+    def planned(self) -> Counter[str]:
+        """The whole cores of each machine, and the room that sharing jobs ask of it."""
         cores: Counter[str] = Counter()
         for job in self.jobs.values():
-            sharing, spread = job.sharing, job.cores
-            if job.claim and sharing and sharing.serial_machine in job.target:
-                cores[sharing.serial_machine] += sharing.serial_part * job.cores
-                spread -= sharing.serial_part * job.cores
             for machine, count in job.target.items():
-                cores[machine] += count * spread / sum(job.target.values())
+                cores[machine] += count * job.cores / sum(job.target.values())
         return cores
 
     def kill(self, machine: str, noticed: bool = True) -> None:
@@ -211,14 +212,15 @@ class Pool:
                 job.pending, job.declines = None, job.declines - 1
             elif job.pending and now >= job.settles_at:
                 job.members, job.coordinator, job.pending = job.pending.workers, job.pending.coordinator, None
-        self.plan = self.allocator.plan(now, self.ledger, [job.demand() for job in self.jobs.values()])
-        before = self.granted()
+        demands = [job.demand() for job in self.jobs.values()]
+        self.plan = self.allocator.plan(now, self.ledger, demands, self._measure())
+        self._check_room(demands)
         for grant in self.plan.grants:
             self._apply(grant)
-        for name, claim in self.plan.claims.items():
-            self._set_claim(self.jobs[name], claim)
-        if self.plan.grants or self.plan.claims:
-            self._check_claims(before)
+        for name, need in self.plan.needs.items():
+            job = self.jobs[name]
+            assert job.stage is Stage.RUNNING and need != job.need and (need is None or need > 0)
+            job.need = need
         self.ledger.carry_out(now, self.plan)
         actions = self.ledger.step(now)
         for key, value in actions.writes.items():
@@ -239,7 +241,7 @@ class Pool:
         own, new = (without(each, job.extra.get("unused_libraries", ())) for each in (job.arithmetic, grant.arithmetic))
         assert own in ("", new), "a job was moved to another arithmetic"
         job.arithmetic = grant.arithmetic
-        kept, had = job.held, job.cores
+        kept = job.held
         gains = [machine for machine, count in grant.workers.items() if count > kept.get(machine, 0)]
         for machine in gains + [grant.coordinator] * (grant.coordinator != job.coordinator):
             assert machine in self.ledger.reachable
@@ -253,30 +255,48 @@ class Pool:
             job.started_at = self.now if job.started_at is None else job.started_at
         job.pending, job.settles_at = grant, self.now + job.handoff_s
         job.grants.append(grant)
-        job.claim = grant.claim
-        owed = min(had, job.demand().cores)
-        assert job.cores >= owed - ROUNDING or "preempted" in grant.reason, (
-            f"a move cut the claim of {job.name} from {had} to {job.cores}"
-        )
+        job.need = grant.need
 
-    def _set_claim(self, job: Job, claim: float | None) -> None:
-        assert job.stage is Stage.RUNNING and claim != job.claim and (claim is None or claim > 0)
-        had, job.claim = job.cores, claim
-        assert job.cores >= min(had, job.demand().cores) - ROUNDING, f"{job.name}'s claim was cut from {had} to {claim}"
+    def _measure(self) -> dict[str, tuple[float, float]]:
+        busy: Counter[str] = Counter()
+        for job in self.jobs.values() if self.slowness is not None else ():
+            for machine, count in job.members.items():
+                use = job.sharing.use / job.size * self.slowness.get(machine, 1) if job.sharing and job.need else 1
+                busy[machine] += count * use
+        for machine in self.ledger.reachable if self.slowness is not None else ():
+            (core_s, idle_s), slots = self.times.get(machine, (0.0, 0.0)), self.slots_of(machine)
+            self.times[machine] = core_s + slots, idle_s + max(slots - busy[machine], 0.0)
+        return self.times
 
-    def _check_claims(self, before: Counter[str]) -> None:
-        """It is not known where the serial phases of a job that it changes will run. They take under a core."""
-        moved = [self.jobs[name] for name in (*self.plan.claims, *(grant.job for grant in self.plan.grants))]
-        unknown = sum(job.sharing.serial_part * job.cores for job in moved if job.sharing)
-        for machine, cores in self.granted().items():
-            most = max(before[machine], self.slots_of(machine) * (1 + OVERBOOKING)) + unknown
-            assert cores <= most + ROUNDING, f"{cores} cores of {machine} are claimed"
+    def _check_room(self, demands: list[Demand]) -> None:
+        """Promise 5: no job starts or grows on whole cores in the room that running jobs are given.
+
+        A job is sure of its room up to its fixed size. One that moves in this pass counts only where it stays.
+        """
+        grants = {grant.job: grant for grant in self.plan.grants}
+        taken: Counter[str] = Counter()
+        gains = set()
+        for demand in demands if self.slowness is None else ():
+            grant, had = grants.get(demand.job), demand.members if demand.stage is Stage.RUNNING else {}
+            size, may_gain = sum(had.values()), grant and grant.need is None and demand.need is None
+            if may_gain and (demand.stage is Stage.NEW or 0 < size < grant.size):
+                if not self.ledger.by_state[State.DRAINING] or demand.stage is Stage.NEW:  # or some are squeezed in
+                    gains.update(m for m, count in grant.workers.items() if count > had.get(m, 0))
+                taken.update({machine: count * demand.width for machine, count in grant.workers.items()})
+                continue
+            stays = grant.workers if grant else had
+            for machine, count in had.items():
+                room = min(demand.granted, demand.cores) if demand.sharing else demand.granted
+                share = min(room / max(size, sum(stays.values())), demand.width)
+                taken[machine] += min(count, stays.get(machine, 0)) * share
+        for machine in gains:
+            assert taken[machine] <= self.slots_of(machine) + ROUNDING, f"{taken[machine]} cores of {machine} are given"
 
     def _check(self, actions: Actions) -> None:
         used: Counter[str] = Counter()
         for job in self.jobs.values():
             for machine, count in job.held.items():
-                used[machine] += count * (job.width if job.claim is None else job.least_share)
+                used[machine] += count * (job.width if job.need is None else job.least_share)
         assert all(used[machine] <= self.slots_of(machine) + ROUNDING for machine in used), "a machine is overbooked"
         assert all(wait.reason for wait in self.plan.waits)
         occupied = set(used).union(*(job.machines for job in self.jobs.values()))

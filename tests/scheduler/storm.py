@@ -4,9 +4,9 @@ import math
 import random
 import sys
 
-from ebbtide.scheduler.claim import SHORT_PART
+from ebbtide.autoscale.thresholds import LOWER_PART
+from ebbtide.scheduler.allocator import SHORT_FILL
 from ebbtide.scheduler.plan import Cause, Stage
-from ebbtide.scheduler.provision import RELEASE_FILL
 from tests.scheduler.rig import Job, Pool
 
 STORM_S, CALM_S, QUIET_S = 300, 500, 130
@@ -84,28 +84,30 @@ class Storm:
             job.wants = draw.randint(job.limits.min_workers, 2 * job.limits.workers)
         job.sharing, job.extra["exact"] = None, False
         if draw.random() < self.sharing_part:
-            claim = job.wants * draw.uniform(job.least_share, 1.0)
-            serial = {
-                "serial_part": draw.choice((0.0, 0.0, 0.1, 0.6)) / max(claim, 1),
-                "serial_machine": job.coordinator,
-            }
-            job.share(claim, job.least_share, memory_bound=draw.random() < 0.3, **serial)
+            cores = job.wants * draw.uniform(job.least_share, 1.0)
+            job.share(cores, job.least_share, is_packed=draw.random() < 0.2, has_spare_ranks=draw.random() < 0.7)
 
     def _check_service(self) -> None:
         """Only the quota keeps a job from what it wants, and no machine is held that the jobs could do without."""
         pool, jobs = self.pool, self.pool.jobs.values()
         admitted = [job for job in jobs if job.size or pool.wait_of(job).cause is Cause.QUOTA]
         for job in jobs:
-            wait, wanted = pool.wait_of(job), job.demand().cores
+            wait = pool.wait_of(job)
             if wait is None:
-                assert job.size == job.wants and job.cores >= SHORT_PART * wanted, f"{job.name} is short, unexplained"
-                assert job.sharing or job.claim is None, f"{job.name} still shares"
+                assert job.size == job.wants and self._has_room(job), f"{job.name} is short, unexplained"
+                assert job.sharing or job.need is None, f"{job.name} still shares"
             else:
                 assert wait.cause in (Cause.QUOTA, Cause.ADMISSION, Cause.TOO_LARGE), f"still waits: {wait}"
                 promised = sum(max(other.limits.workers, other.demand().cores) for other in jobs)
                 assert promised > 0.8 * self.quota * pool.slots, f"waits though the quota has room: {wait}"
-        enough = math.ceil(sum(job.demand().cores for job in admitted) / RELEASE_FILL / pool.slots)
+        enough = math.ceil(sum(job.demand().cores for job in admitted) / LOWER_PART / pool.slots)
         assert len(pool.cloud.running) <= 1.25 * enough + 1, f"{len(pool.cloud.running)} machines, for {enough}"
+
+    def _has_room(self, job: Job) -> bool:
+        """Its machines are hardly overfull on average, or by no more than one of its workers in all."""
+        planned, slots, share = self.pool.planned(), self.pool.slots, job.cores / job.size
+        fill = sum(count * planned[machine] / slots for machine, count in job.members.items()) / job.size
+        return not job.need or fill <= SHORT_FILL or job.cores * (1 - 1 / fill) <= share
 
     def _check_quiet(self) -> None:
         pool = self.pool
@@ -113,7 +115,7 @@ class Storm:
         for _ in range(QUIET_S):
             pool.tick()
             assert not pool.plan.grants, f"moves go on: {pool.plan.grants[0].reason}"
-            assert not pool.plan.claims, f"claims go on changing: {pool.plan.claims}"
+            assert not pool.plan.needs, f"records go on changing: {pool.plan.needs}"
         assert len(pool.inventory.machines) == launched, "launches go on"
 
 

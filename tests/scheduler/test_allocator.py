@@ -377,7 +377,7 @@ def test_a_demand_keeps_within_limits_and_holds_still_without_a_recommendation()
 
 
 def test_a_pinned_job_is_spared_moves_too_but_has_whole_cores() -> None:
-    recommendation = Recommendation(12, "", slack_s=-1.0, pause_s=0.3, sharing=Sharing(6.0))
+    recommendation = Recommendation(12, "", slack_s=-1.0, pause_s=0.3, sharing=Sharing(6.0, 5.0, 5.0))
     for size, cores in ((None, 6.0), (5, 5)):
         demand = demand_of("a", Limits(8, 4, 16), Stage.RUNNING, 0, recommendation, {"m": 5}, {"m": 5}, "m", size=size)
         assert (demand.slack_s, demand.pause_s, demand.cores) == (-1.0, 0.3, cores)

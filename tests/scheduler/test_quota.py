@@ -19,14 +19,14 @@ def resized(pool: Pool, job: Job, workers: int) -> None:
     pool.until(lambda: job.size == workers and not job.pending)
 
 
-def place(pool: Pool, name: str, workers: dict[str, int], claim: float | None = None, **extra) -> Job:
+def place(pool: Pool, name: str, workers: dict[str, int], cores: float | None = None, **extra) -> Job:
     """A running job with this layout. It has no slack, so it is not moved to even out the machines."""
     size = sum(workers.values())
     job = pool.submit(name, 1, slack_s=0.0, pause_s=1000.0, **extra)
     job.wants, job.stage, job.members, job.coordinator = size, Stage.RUNNING, workers, next(iter(workers))
-    if claim:
-        job.claim = claim
-        job.share(claim, spread=1.0)
+    if cores:
+        job.share(cores, is_packed=True)
+        job.need = job.sharing.need
     return job
 
 
@@ -69,7 +69,7 @@ def test_a_pin_takes_no_quota_that_is_reserved_for_another_job(shares: bool) -> 
     assert (pinned.size, pool.wait_of(pinned).cause) == (4, Cause.QUOTA)
     resized(pool, calm, 4)
     del pool.jobs["calm"]
-    pool.until(lambda: (pinned.size, pinned.claim) == (6, None))
+    pool.until(lambda: (pinned.size, pinned.need) == (6, None))
 
 
 def test_a_pin_that_cannot_be_granted_keeps_no_cores_from_others_and_buys_no_machine() -> None:
@@ -149,7 +149,7 @@ def test_fractions_of_cores_are_joined_for_a_job_that_waits_at_the_quota(how: st
     job = place(pool, "job", {own: 2})
     for machine in others:
         place(pool, f"whole-{machine}", {machine: 1}, anchored=True)
-        place(pool, f"sharer-{machine}", {machine: 1}, claim=0.33).limits = Limits(1, 1, 1000)
+        place(pool, f"sharer-{machine}", {machine: 1}, cores=0.33).limits = Limits(1, 1, 1000)
     pool.set_quota(6)  # so that the fixed sizes fit
     pool.inventory.set_capacity(pool.now, 5)
     if how == "drain":
@@ -162,7 +162,7 @@ def test_fractions_of_cores_are_joined_for_a_job_that_waits_at_the_quota(how: st
     pool.tick()
     pool.until(lambda: job.size == job.wants and not pool.plan.waits and not job.pending, within_s=60)
     assert how != "drain" or own not in job.members
-    assert all(other.cores >= other.demand().cores - ROUNDING for other in pool.jobs.values())
+    assert max(pool.planned().values()) <= pool.slots + ROUNDING
 
 
 @pytest.mark.parametrize("preempted", [1, 2])
@@ -170,7 +170,7 @@ def test_a_preempted_machine_is_replaced_at_once_where_the_free_cores_are_in_fra
     pool, machines = pool_of(12, slots=2, quota=100)
     jobs = [place(pool, f"job-{machine}", {machine: 2}, anchored=True) for machine in machines[:preempted]]
     for machine in machines[preempted:]:
-        place(pool, f"sharer-{machine}", {machine: 2}, claim=1.4)
+        place(pool, f"sharer-{machine}", {machine: 2}, cores=1.4)
     for machine in machines[:preempted]:
         pool.preempt(machine)
     pool.until(lambda: all(set(machines).isdisjoint(job.members) for job in jobs), within_s=95)
@@ -181,7 +181,7 @@ def test_a_preempted_machine_is_replaced_at_once_where_the_free_cores_are_in_fra
 def test_a_job_starts_within_a_boot_where_the_free_cores_are_in_fractions(stage: Stage, within_s: float) -> None:
     pool, machines = pool_of(12, slots=2, quota=100)
     for machine in machines:
-        place(pool, f"sharer-{machine}", {machine: 2}, claim=1.4)
+        place(pool, f"sharer-{machine}", {machine: 2}, cores=1.4)
     job = pool.submit("job", 4, least=4)
     job.stage = stage
     pool.until(lambda: job.size == 4, within_s)
@@ -201,75 +201,43 @@ def test_no_spare_machine_is_kept_beyond_a_lowered_cap(workers: int, cap: int, h
 
 def test_no_headroom_is_kept_beyond_a_lowered_cap() -> None:
     pool, (first, _) = pool_of(2, SLOTS)
-    place(pool, "job", {first: SLOTS}, claim=SLOTS - 0.1)
+    place(pool, "job", {first: SLOTS}, cores=SLOTS - 0.1)
     pool.set_quota(1)
     pool.run(130)
     assert len(pool.cloud.running) == 1
 
 
 @pytest.mark.parametrize("cap", [0, 1])
-@pytest.mark.parametrize("claim", [None, 11.0])
-def test_a_lowered_cap_takes_no_cores_from_a_job_even_if_it_is_rolled_back(cap: int, claim: float | None) -> None:
+@pytest.mark.parametrize("cores", [None, 11.0])
+def test_a_lowered_cap_takes_no_cores_from_a_job_even_if_it_is_rolled_back(cap: int, cores: float | None) -> None:
     pool = Pool()
-    job = pool.lend("job", 16, claim) if claim else pool.start("job", 16)
+    job = pool.lend("job", 16, cores) if cores else pool.start("job", 16)
     pool.run(200)
-    had = job.cores
+    had = len(pool.cloud.running)
     pool.set_quota(cap)
     pool.run(200)
-    assert job.cores == pytest.approx(had)
+    assert (job.size, len(pool.cloud.running)) == (16, had)
     job.stage = Stage.RECOVERING
     pool.run(10)
-    assert (job.size, job.cores) == (16, pytest.approx(had))
-
-
-@pytest.mark.parametrize("quota", [4, 100])
-def test_a_job_that_wants_fewer_workers_keeps_its_claim(quota: int) -> None:
-    pool, machines = pool_of(4, slots=2, quota=quota)
-    job = place(pool, "job", dict.fromkeys(machines, 1), claim=2.0)
-    neighbour = place(pool, "neighbour", dict.fromkeys(machines, 2), claim=6.0)
-    job.wants = 3
-    for _ in range(200):
-        pool.tick()
-        assert (job.cores, neighbour.cores) == (pytest.approx(2.0), pytest.approx(6.0))
-    assert job.size == 3 or (quota == 4 and pool.wait_of(job).cause is Cause.QUOTA)
+    assert (job.size, len(pool.cloud.running)) == (16, had)
 
 
 @pytest.mark.parametrize("workers", [3, 5])
 def test_a_pinned_job_keeps_its_size_until_the_pool_has_its_whole_cores(workers: int) -> None:
     pool, machines = pool_of(4, slots=2, quota=100)
-    job = place(pool, "job", dict.fromkeys(machines, 1), claim=2.0)
-    neighbour = place(pool, "neighbour", dict.fromkeys(machines, 2), claim=6.0)
+    job = place(pool, "job", dict.fromkeys(machines, 1), cores=2.0)
+    neighbour = place(pool, "neighbour", dict.fromkeys(machines, 2), cores=6.0)
     job.extra["pause_s"] = neighbour.extra["pause_s"] = 0.1
     pin(job, workers)
     pool.run(80)
     assert job.size == 4 and pool.wait_of(job).cause is Cause.BOOTING
-    pool.until(lambda: (job.size, job.claim) == (workers, None))
-
-
-@pytest.mark.parametrize("quota", [2, 3])
-def test_claims_fit_their_machine_when_half_of_a_swap_is_declined(quota: int) -> None:
-    pool, machines = pool_of(2, SLOTS, quota)
-    jobs = [place(pool, f"job-{machine}", {machine: SLOTS}, claim=SLOTS) for machine in machines]
-    for job in jobs:
-        job.share(SLOTS)
-    jobs[0].declines = 1
-    for _ in range(200):
-        pool.tick()
-        assert max(sum(job.members.get(machine, 0) for job in jobs) for machine in machines) <= SLOTS + ROUNDING
-
-
-def test_a_machine_is_added_for_swaps_that_full_machines_cannot_make() -> None:
-    pool, machines = pool_of(4, slots=4, quota=100)
-    jobs = [place(pool, f"job-{machine}", {machine: 8}, claim=3.8) for machine in machines]
-    for job in jobs:
-        job.share(3.8)
-    pool.until(lambda: all(max(job.members.values()) <= 3 for job in jobs), within_s=150)
+    pool.until(lambda: (job.size, job.need) == (workers, None))
 
 
 @pytest.mark.parametrize("stage", [Stage.NEW, Stage.RECOVERING])
 def test_no_job_loses_a_worker_for_one_that_waits_behind_fractions_of_cores(stage: Stage) -> None:
     pool, machines = pool_of(4, slots=1)
-    sharer = place(pool, "sharer", dict.fromkeys(machines, 1), claim=2.4)
+    sharer = place(pool, "sharer", dict.fromkeys(machines, 1), cores=2.4)
     sharer.limits, new = Limits(3, 1, 4), pool.submit("new", 1)
     new.stage = stage
     pool.run(100)
@@ -337,10 +305,10 @@ def test_no_machine_is_bought_for_a_job_that_cannot_leave_a_drained_one(preempte
 
 def test_a_pin_at_the_present_size_gets_its_whole_cores_on_a_machine_that_cannot_be_drained_yet() -> None:
     pool, (only,) = pool_of(1, SLOTS)
-    job = place(pool, "job", {only: 4}, claim=2.0)
+    job = place(pool, "job", {only: 4}, cores=2.0)
     pool.ledger.drain(pool.now, only, "repairs")
     pin(job, 4)
-    pool.until(lambda: job.claim is None, within_s=5)
+    pool.until(lambda: job.need is None, within_s=5)
 
 
 def test_a_job_does_not_recover_on_a_drained_machine_whose_replacement_is_booting() -> None:
@@ -353,10 +321,10 @@ def test_a_job_does_not_recover_on_a_drained_machine_whose_replacement_is_bootin
     assert only not in job.members
 
 
-def test_a_claim_that_is_held_back_uses_an_empty_machine_on_which_a_worker_has_died() -> None:
+def test_a_job_that_awaits_whole_cores_uses_an_empty_machine_on_which_a_worker_has_died() -> None:
     pool, (full, suspect) = pool_of(2, slots=4, quota=4)
-    place(pool, "neighbour", {full: 4}, claim=2.6)
-    job = place(pool, "job", {full: 5}, claim=1.4, suspects=[suspect])
+    place(pool, "neighbour", {full: 4}, cores=2.6)
+    job = place(pool, "job", {full: 5}, cores=1.4, suspects=[suspect])
     job.extra["pause_s"] = 0.0
     pin(job, 5)
-    pool.until(lambda: job.claim is None, within_s=200)
+    pool.until(lambda: job.need is None, within_s=200)
