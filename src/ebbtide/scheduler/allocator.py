@@ -113,7 +113,7 @@ class Allocator:
 
         held_back: set[str] = set()
         for tenant in (tenant for tenant in tenants if tenant.workers):
-            is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant))
+            is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant, ledger.machines))
             _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
             if not is_whole and (missing := _shortfall(tenant, occupancy)) is not None:
                 plan.waits.append(supply.explain(tenant, tenant.size, missing, 0.0, 0.0, "more for its workers"))

@@ -101,18 +101,21 @@ class Occupancy:
         self.planned[machine] += cores
         self._mark_changed((machine,))
 
-    def make_whole(self, tenant: Tenant) -> bool:
-        """Gives a tenant that shares a whole core for each worker, if all of its machines have them."""
+    def make_whole(self, tenant: Tenant, machines: Mapping[str, Machine]) -> bool:
+        """Gives a tenant that shares a whole core for each worker, if all of its machines have them.
+
+        Its leavers take whole cores too, so the closed machines count as well as the open ones.
+        """
         demand = tenant.demand
-        if demand.busy or tenant.wants < 1 - ROUNDING or not tenant.workers.keys() <= self.cores.keys():
+        if demand.busy or tenant.wants < 1 - ROUNDING or self.free(demand.arithmetic) < -0.5:
             return False
         more = {m: tenant.processes(m) * (1 - tenant.least) for m in (*tenant.workers, *demand.held)}
-        if self.free(demand.arithmetic) < -0.5 or any(
-            self.tied_up[m] + more[m] > self.cores.get(m, math.inf) + ROUNDING
-            or (m in tenant.workers and self._squeezable(m) + ROUNDING < (1 - SQUEEZED) * tenant.workers[m])
-            for m in more
-        ):
-            return False
+        for machine, cores in more.items():
+            slots, count = machines[machine].slots + ROUNDING if machine in machines else 0, tenant.workers.get(machine)
+            if self.tied_up[machine] + cores > slots:
+                return False
+            if count and self.planned[machine] - (1 - SQUEEZED) * (self.shared[machine] - count) > slots:
+                return False
         self._count(tenant, -1)
         tenant.whole = True
         self._count(tenant, 1)
