@@ -114,7 +114,7 @@ def test_a_job_behind_one_that_has_grown_is_told_so_and_gets_the_first_cores_tha
     other.wants = 4
     pool.run(100)
     assert "hold 5 slots beyond their fixed sizes (grown has 5)" in pool.wait_of(new).reason
-    for cores in (6, 4):
+    for cores in (6,) if shares else (6, 4):  # a job that shares is sure only of its fixed size
         assert not new.size
         if shares:
             grown.share(cores)
@@ -220,6 +220,17 @@ def test_a_lowered_cap_takes_no_cores_from_a_job_even_if_it_is_rolled_back(cap: 
     job.stage = Stage.RECOVERING
     pool.run(10)
     assert (job.size, len(pool.cloud.running)) == (16, had)
+
+
+@pytest.mark.parametrize("cores", [None, 3.0])
+def test_a_job_that_rolls_back_gets_its_workers_back_though_its_neighbour_has_come_to_need_more(cores) -> None:
+    pool, (only,) = pool_of(1, SLOTS, quota=10)
+    job, neighbour = place(pool, "job", {only: 4}, cores), place(pool, "neighbour", {only: 12}, cores=4.0)
+    neighbour.share(12.0)
+    pool.tick()
+    job.stage = Stage.RECOVERING
+    pool.tick()
+    assert job.members == {only: 4} and job.stage is Stage.RUNNING
 
 
 @pytest.mark.parametrize("workers", [3, 5])

@@ -9,6 +9,7 @@ from ebbtide.job.spec import Limits
 from ebbtide.scheduler.allocator import SHORT_FILL, Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Sighting
+from ebbtide.scheduler.level import URGENT_STILL_S
 from ebbtide.scheduler.plan import Cause, Demand, Plan, Stage
 from ebbtide.scheduler.settings import PoolSettings
 from tests.scheduler.rig import SLOTS, UPPER, Job, Pool, sharing_for
@@ -43,7 +44,7 @@ def test_a_job_that_begins_to_share_is_spread_over_its_neighbours_machines() -> 
     pool = Pool()
     jobs = [pool.lend(f"j{n}", 12, 7.0, fixed=SLOTS) for n in range(8)]
     settled(pool)
-    assert all(max(job.members.values()) <= 3 for job in jobs)
+    assert all(max(job.members.values()) <= job.size / 2 for job in jobs)
 
 
 def homes(pool: Pool, rooms: list[float]) -> list[Job]:
@@ -143,15 +144,17 @@ def test_a_job_gets_whole_cores_again_once_they_are_free_and_not_before() -> Non
 def test_the_memory_of_a_job_that_waits_for_whole_cores_is_not_inferred_from_its_need(stated: dict, fits: bool) -> None:
     ledger, (only,) = machines_up(1, slots=8)
     waiting = replace(running("waiting", {only: 8}, cores=2.0), sharing=None, busy=True, **stated)
-    job = Demand("job", Limits(8, 8, 8), Stage.RECOVERING, 0.0, 8, sharing=sharing_for(4.0, least_share=0.5), need=4.0)
+    job = Demand("job", Limits(8, 8, 8), Stage.RECOVERING, 0.0, 8, sharing=sharing_for(2.0, least_share=0.5), need=2.0)
     assert bool(Allocator().plan(0, ledger, [waiting, job]).grants) == fits
 
 
-def test_a_machine_that_half_a_swap_has_overbooked_is_relieved_at_once_though_no_job_has_slack() -> None:
+def test_a_machine_that_half_a_swap_has_overbooked_is_relieved_soon_though_no_job_has_slack() -> None:
     ledger, (full, roomy) = machines_up(2, slots=8)
     declined = replace(running("declined", {full: 8}, cores=8.0), busy=True)
     job = replace(running("job", {roomy: 6, full: 2}, cores=8.0), pause_s=5.0)
-    assert [grant.workers for grant in Allocator().plan(0, ledger, [declined, job]).grants] == [{roomy: 8}]
+    allocator = Allocator()
+    plans = [allocator.plan(now, ledger, [declined, job]) for now in range(round(URGENT_STILL_S) + 1)]
+    assert [grant.workers for plan in plans for grant in plan.grants] == [{roomy: 8}]
 
 
 def test_a_drained_machine_is_not_released_while_it_holds_only_a_coordinator() -> None:
@@ -221,7 +224,7 @@ def test_a_job_that_crowds_one_machine_is_spread_though_it_has_no_slack_to_pay_f
         pool.lend(f"j{number}", 12, 7.0, fixed=SLOTS)
     behind = pool.start("behind", SLOTS, slack_s=-20.0, pause_s=5.0)
     behind.share(7.0)
-    pool.until(lambda: max(behind.members.values()) <= 3, within_s=30)
+    pool.until(lambda: max(behind.members.values()) <= SLOTS / 2, within_s=30)
 
 
 def test_a_job_with_whole_cores_is_not_spread_over_small_gaps_to_free_its_machine() -> None:

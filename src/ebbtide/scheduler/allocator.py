@@ -14,6 +14,8 @@ a bounded amount of work (`effort`), and leaves the rest to the next.
 import math
 from collections.abc import Container, Sequence
 
+from msgspec import structs
+
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
@@ -35,6 +37,7 @@ from ebbtide.scheduler.vain_waits import VainWaits
 LEVEL_EVERY_S = 3.0
 LEAST_CHANGE = 0.1  # of a job's need, for that to be recorded anew
 MOST_RECORDED = 50  # such changes in one pass, since each is a write to the record store
+MOST_LENDERS = 200  # jobs that begin to share in one pass, for the same reason
 SHORT_FILL = 1.1  # a job whose machines are this much fuller than they should be is listed as waiting
 
 
@@ -66,7 +69,7 @@ class Allocator:
         times: MachineTimes | None = None,
     ) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
-        demands, pausing = self._vain_waits.pause(now, demands)
+        demands, pausing = self._vain_waits.pause(now, _with_few_new_lenders(demands))
         sizes = Sizes(ledger)
         match = self._matching.match(now, ledger, sizes, demands)
         freeing, stuck = self._handoffs.update(now, demands)
@@ -138,6 +141,13 @@ class Allocator:
         unanswered = self._effort.skipped - answered
         self._waits = placement.waits + [wait for wait in self._waits if wait.job in unanswered]
         return self._waits
+
+
+def _with_few_new_lenders(demands: Sequence[Demand]) -> Sequence[Demand]:
+    """If many jobs want to begin sharing at once, the later ones stay as they are until another pass."""
+    lenders = [d.job for d in demands if d.sharing and d.need is None and d.stage is Stage.RUNNING]
+    later = set(lenders[MOST_LENDERS:])
+    return [structs.replace(d, size=sum(d.members.values()), sharing=None) if d.job in later else d for d in demands]
 
 
 def _need_to_record(plan: Plan, tenant: Tenant) -> float:

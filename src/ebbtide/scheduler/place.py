@@ -328,12 +328,13 @@ class Placement:
     def _join_gaps(self, tenant: Tenant, count: int) -> bool:
         """The cores for these workers are there, but in fractions. So other jobs' workers have to move.
 
-        While a machine could be added instead, only those move that share and have the slack for it.
+        While a machine could be added instead, only those move that are spread and have the slack for it.
         """
         if self._effort.is_used_up:
             return False
         self._effort.spent += len(self._tenants)
-        movers = [t for t in self._tenants if self._supply.is_full or (not t.whole and t.demand.has_slack_to_move)]
+        willing = [t for t in self._tenants if not (t.whole or t.is_packed) and t.demand.has_slack_to_move]
+        movers = self._tenants if self._supply.is_full else willing
         if not (self._supply.is_full or (movers and tenant.demand.stage is Stage.NEW and not self._supply.coming)):
             return False
         return GapJoiner(self._occupancy, tenant, movers, self._closed).make_room(count) and not self._supply.is_full

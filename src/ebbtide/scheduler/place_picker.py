@@ -64,8 +64,9 @@ class Picker:
             count -= self._add(tenant, machine, min(count, room))
 
     def reclaimable(self, tenant: Tenant) -> dict[str, int]:
+        """A rollback costs a job no worker, however much room its neighbours have come to want meanwhile."""
         return {
-            machine: min(had - tenant.workers.get(machine, 0), self._occupancy.room(tenant, machine, wanted=False))
+            machine: min(had - tenant.workers.get(machine, 0), self._occupancy.processes_that_fit(tenant, machine))
             for machine, had in tenant.demand.members.items()
             if machine not in self._last
         }
