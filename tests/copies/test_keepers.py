@@ -15,7 +15,7 @@ import pytest
 
 from ebbtide.copies import client, serving
 from ebbtide.copies.client import RemoteKeepers
-from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
+from ebbtide.copies.keeper import ROOM_SHARE, Get, KeeperError, Put, ranges_of
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
@@ -79,7 +79,7 @@ class Pool:
 @pytest.fixture
 def pool():
     """Each machine has room for two copies of the rank, and not for three."""
-    pool = Pool(memory_bytes=10 * PAGES * PAGE_BYTES)
+    pool = Pool(memory_bytes=2.5 * PAGES * PAGE_BYTES / ROOM_SHARE)
     yield pool
     pool.close()
 
@@ -126,7 +126,7 @@ def test_a_keeper_holds_nothing_that_it_read_after_the_worker_had_given_up(pool,
     may_read.set()
     eventually(lambda: not keeper._arriving)
     with pytest.raises(KeeperError, match="does not have"):
-        keeper.get(Get((1, 1), 0))
+        keeper.get(Get((1, 1), 0, PAGES))
 
 
 def test_pages_that_ranks_have_in_common_take_room_once(pool):
@@ -235,3 +235,39 @@ def test_a_copy_is_saved_though_the_worker_that_held_its_libraries_open_has_gone
     kept = give_to_keepers(pool.keepers, (1, 5), 1, [RankCopy(0, SavedRank(image))], order).ranks
     writer = checkpoints.PartWriter(TaskOrder("a", 1, 2, "worker"), pool.keepers)
     assert writer.rescue(CheckpointStore(MemoryBlobs(), "a"), RescueCopy(1, 5, kept, pool.addresses, [])).part
+
+
+def test_a_coded_rank_comes_back_over_sockets_from_data_and_parity(pool):
+    third = pool.machines["third"] = MachineKeepers("third", "127.0.0.3", Network(), 1 << 24, lambda *_: 0)
+    third.follow(["a"], {"a": pool.keepers._identity})
+    addresses = pool.addresses | {"third": f"127.0.0.3:{third.ports['a']}"}
+    (kept,) = give_to_keepers(pool.keepers, (1, 1), 1, [pool.rank], KeepOrder(addresses, None, False, False, 2)).ranks
+    for lost in addresses:
+        assert read_kept(pool.keepers, {one: addresses[one] for one in addresses if one != lost}, kept) == pool.rank
+
+
+@pytest.mark.parametrize("is_ample", [False, True])
+def test_a_replaced_copy_gives_its_memory_back_unless_the_machine_has_plenty(is_ample, pool):
+    machine = pool.machines["partner"]
+    keeper, machine.room.ample_bytes = machine._by_job["a"][0], (1.5 + is_ample) * PAGES * PAGE_BYTES
+    for iteration in range(1, 6):
+        pool.pages += 1
+        written = pool.write((1, iteration), (1, iteration - 1))
+        keeper.follow((1, iteration))
+        assert pool.read(written, "partner") == pool.rank
+    assert machine.room.used_bytes == (1 + is_ample) * PAGES * PAGE_BYTES and written.is_short != is_ample
+    assert np.frombuffer(keeper.pages, np.uint8).reshape(-1, PAGE_BYTES).any(axis=1).sum() == (1 + is_ample) * PAGES
+
+
+def test_late_word_of_a_recorded_copy_costs_the_next_one_nothing(pool):
+    keeper, pool.machines["own"].room.ample_bytes = pool.machines["own"]._by_job["a"][0], 0
+    first = pool.write((1, 1))
+    pool.pages += 1
+    second = pool.write((1, 2), (1, 1))
+    keeper.follow((1, 1))
+    assert pool.read(second, "own") == pool.rank and pool.read(first, "own")
+
+
+def test_a_keeper_refuses_a_copy_that_the_kernel_would_take_back_at_once(pool):
+    pool.machines["partner"].room._available = lambda: PAGES * PAGE_BYTES // 2
+    assert pool.write((1, 1)).refusals == {"partner": "its programs leave too little memory for copies"}

@@ -183,6 +183,9 @@ class Agent(Process):
                     self.kill_child(number)
                 case machine.KeepCopies(jobs, identities):
                     self._keep(jobs, identities)
+                case machine.DropOlderCopies(job, recorded):
+                    if job in self.keepers:
+                        self.keepers[job].follow(recorded)
                 case machine.AskCoordinator():
                     coordinator = self.world.ground.listeners[action.address]
                     self.kernel.stream(self, coordinator, self._be_answered, coordinator, action, self.kernel.now)

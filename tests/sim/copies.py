@@ -12,6 +12,7 @@ from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.store.checkpoint import CheckpointStore
 from tests.sim import ring
 from tests.sim.model_ranks import is_cut, memory_of
+from tests.sim.tasks import deliver
 
 DAMAGES = ("flipped", "torn", "stale", "missing")
 MADE, RESTORED, LOST, SAVED_LATE = (
@@ -44,11 +45,11 @@ def snapshot_of(keeper):
         for name, value in vars(keeper).items()
         if name not in ("_room", "_lock", "_memory", "pages")
     }
-    return fields, bytes(keeper.pages[: keeper._end * PAGE_BYTES])
+    return fields, bytes(keeper.pages[: len(keeper._has_memory) * PAGE_BYTES])
 
 
 class CopyJudge:
-    """A copy is recorded only if it is whole and right, and a rollback goes to it unless two machines have failed."""
+    """A copy is recorded only if it is whole and right, and a rollback goes to it unless too many holders have failed."""
 
     def __init__(self, judge, demand):
         self._judge, self._world, self._demand = judge, judge.world, demand
@@ -88,11 +89,19 @@ class CopyJudge:
         demand({rank.stamp for rank in kept} == {(copy.ref.term, copy.ref.iteration)}, "%s is a mix", copy)
         for rank in kept:
             holders = {machine for machine in copy.holders if (name, machine, rank.stamp, rank.rank) in given}
-            demand(len(holders & {*rank.holders}) >= 2, "rank %d of %s is not on two machines", rank.rank, copy)
+            spares = len(holders & {*rank.holders}) - rank.data_shards
+            demand(spares >= max(copy.spares, 1), "rank %d of %s is on too few machines", rank.rank, copy)
         first_at = min(given[name, machine, rank.stamp, rank.rank][0] for rank in kept for machine in rank.holders)
         self._recorded[copy.ref.key] = first_at, kept
-        as_given = SimpleNamespace(get=lambda machine, _, wanted: given[name, machine, wanted.stamp, wanted.rank][1])
-        copies = [read_kept(as_given, dict.fromkeys(rank.holders, ""), rank) for rank in kept]
+
+        def get(machine, _, wanted, pages):
+            return deliver(given[name, machine, wanted.stamp, wanted.rank][1], pages)
+
+        def read(rank, holders):
+            return read_kept(SimpleNamespace(get=get), dict.fromkeys(holders, ""), rank)
+
+        copies = [read(rank, rank.holders[: rank.data_shards]) for rank in kept]
+        demand(copies == [read(rank, rank.holders[-rank.data_shards :]) for rank in kept], "%s has bad shards", copy)
         memories = [memory_of(one.saved.image) for one in copies if one.saved]
         demand(not memories or is_cut(memories), "%s is no consistent cut", copy)
         if params["model"] != "program":
@@ -108,4 +117,4 @@ class CopyJudge:
             was_cut_off = (name, machine, kept[0].stamp) in self._world.ground.unanswered
             return was_cut_off or machine in self.spoiled[name, kept[0].stamp] or self._judge.was_away(machine, since)
 
-        return any(all(map(has_failed, rank.holders)) for rank in kept)
+        return any(len(rank.holders) - sum(map(has_failed, rank.holders)) < rank.data_shards for rank in kept)

@@ -300,7 +300,7 @@ class Faults:
         if not (agent := self._pick(self._agents())):
             return False
         agent.room.used_bytes += ROOM_BYTES  # as if by other jobs
-        self._heal(self._span(), agent.room.count, -ROOM_BYTES)
+        self._heal(self._span(), agent.room.give_back, ROOM_BYTES)
 
     def revert_keepers(self):
         """Some time later the machine has again what it held now, as if it had been restored from a snapshot."""

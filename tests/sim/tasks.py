@@ -6,7 +6,8 @@ import math
 import msgspec
 
 from ebbtide.base.trouble import Trouble
-from ebbtide.copies.keeper import Get, KeeperError, ranges_of
+from ebbtide.copies.client import Reply
+from ebbtide.copies.keeper import KeeperError, ranges_of
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions
@@ -94,27 +95,35 @@ class Ground:
         return self._ports
 
 
+def deliver(held, pages):
+    """Ends a `Keepers.get`."""
+    sent = io.BytesIO(held[0])
+    assert all(sent.readinto(gap) == len(gap) for gap in pages) and not sent.read()
+    return held[1]
+
+
 class Keepers:
     """Implements `copies.client.Keepers` for one worker. A call takes no time."""
 
     def __init__(self, task):
         self._task, self._ground = task, task.ground
 
-    def put(self, machine, address, put, pages):
+    def put(self, machine, address, put, read):
         keeper = self._reach(machine, address)
         with keeper.receiving(put) as arrival:
-            sent = io.BytesIO(b"".join(ranges_of(pages, arrival.lacking)))
+            sent = io.BytesIO(b"".join(b"".join(some) for some in read(arrival.lacking)))
             assert all(sent.readinto(gap) == len(gap) for gap in ranges_of(keeper.pages, arrival.slots))
-        held = memoryview(b"".join(keeper.get(Get(put.stamp, put.rank))))
+        slots, tail = keeper._held[put.stamp, put.rank]
+        held = b"".join(ranges_of(keeper.pages, slots)), tail
         self._ground.given[self._task.order.job, machine, put.stamp, put.rank] = self._ground.kernel.now, held
-        return 0.0
+        return Reply(is_short=keeper.is_short)
 
-    def get(self, machine, address, wanted):
+    def get(self, machine, address, wanted, pages):
         if not self._reaches(machine, address):
             self._ground.unanswered.add((self._task.order.job, machine, wanted.stamp))
-        data = bytearray().join(self._reach(machine, address).get(wanted))
+        held, tail = self._reach(machine, address).get(wanted)
         self._ground.fetched.append((self._task.host, machine, wanted.rank))
-        return memoryview(data)
+        return deliver((b"".join(held), tail), pages)
 
     def _reaches(self, machine, address):
         ways = {(self._task.host, machine), (machine, self._task.host)}

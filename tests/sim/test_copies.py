@@ -75,10 +75,10 @@ class Story:
 
 @pytest.fixture
 def tell(monkeypatch):
-    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True, least=None):
+    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True, least=None, slots=2):
         if is_large:
             monkeypatch.setattr(copies, "LARGE_STATE_BYTES", 0)
-        world = World(0, speed=1, slots=2, models=(model,), step_s=0.5)
+        world = World(0, speed=1, slots=slots, models=(model,), step_s=0.5)
         return Story(world, workers, upload_s, cpu_s, iterations, least)
 
     return tell
@@ -604,3 +604,121 @@ def test_an_attempt_that_only_saves_a_copy_lasts_as_long_as_its_upload(why, tell
         for task in world.tasks():
             world.faults.crash_task(task)
     world.until(lambda: story.record.saved == copy.ref.iteration, within_s=story.upload_s + 30)
+
+
+@pytest.fixture
+def tell_coded(tell, monkeypatch):
+    """Six machines of one slot: three data shards and three of parity."""
+
+    def tell_coded(**facts):
+        monkeypatch.setattr(copies, "FEWEST_CODED", 4)
+        story = tell(workers=6, slots=1, **facts)
+        copy = story.await_copies(3)
+        assert (len(copy.holders), copy.spares) == (6, 3) and copy.ref.iteration > (story.record.saved or 0)
+        return story, copy, story.world
+
+    return tell_coded
+
+
+@pytest.mark.parametrize("model", ["python", "state only", "program"])
+@pytest.mark.parametrize("lost", [(0, 1, 2), (1, 3, 5), (3, 4, 5), (0, 2, 3, 4)])
+def test_a_coded_copy_outlasts_a_wave_that_takes_half_of_its_machines(model, lost, tell_coded):
+    story, copy, world = tell_coded(model=model)
+    saved = story.record.saved
+    for number in lost:
+        world.faults.crash_machine(copy.holders[number])
+    assert story.await_recovery() == (copy.ref.iteration if len(lost) <= 3 else saved)
+    world.finish()
+
+
+@pytest.mark.parametrize("how", DAMAGES)
+@pytest.mark.parametrize("spoiled", [2, 3])
+def test_a_rebuilt_rank_is_used_only_if_it_has_its_checksum(how, spoiled, tell_coded):
+    story, copy, world = tell_coded()
+    saved = story.record.saved
+    for machine in copy.holders[1 : 1 + spoiled]:
+        story.spoil(machine, how)
+    world.faults.crash_machine(copy.holders[0])
+    assert story.await_recovery() in ((copy.ref.iteration,) if spoiled == 2 else (saved, copy.ref.iteration))
+    world.finish()
+
+
+def test_a_wave_in_the_middle_of_a_coded_copy_goes_back_to_the_one_before(tell_coded):
+    story, copy, world = tell_coded()
+    world.until(lambda: any(stamp[1] > copy.ref.iteration for _, _, stamp, _ in world.ground.given))
+    for machine in copy.holders[::2]:
+        world.faults.crash_machine(machine)
+    assert story.await_recovery() == copy.ref.iteration
+    world.finish()
+
+
+def test_a_holder_that_dies_in_the_middle_of_a_rebuild_costs_no_more_work(tell_coded):
+    story, copy, world = tell_coded()
+    world.faults.crash_machine(copy.holders[0])
+    world.until(lambda: world.ground.fetched)
+    world.faults.crash_machine(world.ground.fetched[-1][1])
+    assert story.await_recovery() == copy.ref.iteration
+    world.finish()
+
+
+def test_machines_leave_a_coded_copy_without_waiting_until_it_can_spare_no_more(tell_coded):
+    story, copy, world = tell_coded(least=2)
+    world.client.ask("scale", story.job, 3)
+    world.until(lambda: len(story.machines) == 3)
+    *spared, needed = sorted(set(copy.holders).difference(story.machines))
+    for machine in spared:
+        world.client.ask("drain", machine)
+    world.until(lambda: set(spared).isdisjoint(world.cloud.running_machines()), within_s=10)
+    assert story.record.copy == copy
+    story.upload_s = 6
+    world.client.ask("drain", needed)
+    world.until(lambda: needed not in world.cloud.running_machines(), within_s=15)
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() > copy.ref.iteration
+    world.finish()
+
+
+def test_a_full_keeper_is_left_out_of_the_next_coded_copies_and_then_tried_again(tell_coded):
+    story, copy, world = tell_coded(iterations=500)
+    full, room = copy.holders[0], world.cloud.agents[copy.holders[0]].room
+    room._available = lambda: 0
+    assert story.await_copies(1).spares == 2 and full in world.told("copy_made")[-1]["refusals"]
+    room._available = lambda: math.inf
+    assert story.await_copies(1).holders == copy.holders[1:]
+    assert story.await_copies(copies.SHUNNED_COPIES).holders == copy.holders
+
+
+def test_a_coded_copy_that_could_lose_no_machine_does_not_replace_the_last(tell_coded):
+    story, copy, world = tell_coded()
+    for machine in copy.holders[:3]:
+        world.cloud.agents[machine].room._available = lambda: 0
+    world.until(lambda: not world.told("copy_made")[-1]["whole"])
+    world.run(2)
+    assert story.record.copy == copy
+    assert "too little memory" in world.records.holder.core.jobs[story.job].attempt.copy_trouble
+    world.faults.crash_machine(copy.holders[-1])
+    assert story.await_recovery() == copy.ref.iteration
+
+
+def test_a_job_that_fails_saves_its_coded_copy(tell_coded):
+    story, copy, world = tell_coded()
+    fail_in_a_step(story)
+    world.until(lambda: story.record.state == "failed", within_s=15)
+    assert story.record.saved == copy.ref.iteration
+
+
+def test_keepers_drop_a_copy_once_the_next_is_recorded_and_workers_give_up_their_buffers(tell):
+    story = tell()
+    story.await_copies(1)
+    world, orders = story.world, []
+    world.ground.watchers.append(lambda _, action: orders.append(getattr(action, "order", None)))
+    for agent in world.cloud.agents.values():
+        agent.room.ample_bytes = 0
+    copy = story.await_copies(2)
+    world.run(2)
+    keepers = [world.cloud.agents[machine].keepers[story.job] for machine in copy.holders]
+    assert {stamp for keeper in keepers for stamp, _ in keeper._held} == {copy.stamp}
+    assert ranks.Unreserve() in orders
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() == copy.ref.iteration
+    world.finish()

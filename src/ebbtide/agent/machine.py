@@ -100,6 +100,14 @@ class KeepCopies:
 
 
 @dataclass(frozen=True)
+class DropOlderCopies:
+    """The controller has recorded this copy of the job."""
+
+    job: str
+    recorded: tuple[int, int]
+
+
+@dataclass(frozen=True)
 class AskCoordinator:
     """Ask when a job last made progress, since its workers here may be too busy to hear. Answered by `answered`."""
 
@@ -154,6 +162,7 @@ Action = (
     | Kill
     | ForgetJob
     | KeepCopies
+    | DropOlderCopies
     | AskCoordinator
     | WarnCoordinator
     | Enlist
@@ -229,6 +238,7 @@ class TaskManager:
         self._enlisted = False
         self._jobs: dict[str, _Job] = {}
         self._keeps: list[str] = []
+        self._recorded: dict[str, tuple[int, int]] = {}
         self._tasks: dict[tuple[str, int], _Task] = {}
         self._retired: dict[tuple[str, int], None] = {}  # oldest first
         self._ticked_at = self._gathering_since = now
@@ -282,6 +292,8 @@ class TaskManager:
         if orders.keeps != self._keeps or orders.identities:
             self._keeps = orders.keeps
             self._actions.append(KeepCopies(orders.keeps, orders.identities))
+        self._actions += (DropOlderCopies(*news) for news in sorted(orders.recorded.items() - self._recorded.items()))
+        self._recorded = orders.recorded
         wanted = {(order.job, order.task): order for order in orders.tasks}
         for key, task in list(self._tasks.items()):
             if key not in wanted:

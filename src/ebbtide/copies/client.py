@@ -1,22 +1,23 @@
 """A worker's calls to keepers. Each blocks, has a connection to itself, and fails with `KeeperError`.
 
 Put ──> Reply, with the numbers of the pages that the keeper lacks ──> those pages, and `END` ──> Reply
-Get ──> Reply, with the rank's bytes
+Get ──> Reply, with the tail ──> the pages
 
 The keeper on the worker's own machine first reads what it can straight from the worker's memory, and so lacks less.
 """
 
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from typing import Protocol
 
 import msgspec
 import numpy as np
-from msgspec import Struct, structs
+from msgspec import Struct
 
-from ebbtide.copies.keeper import Get, KeeperError, Put, ranges_of
+from ebbtide.copies.keeper import Get, KeeperError, Put
+from ebbtide.snapshot.image import Numbers
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network
 from ebbtide.transport.sockets import split_address
@@ -29,15 +30,19 @@ END = b"."  # shows that the worker has lived, and left its pages unchanged, whi
 class Reply(Struct, frozen=True, array_like=True):
     refusal: str = ""
     cpu_s: float = 0.0  # that the keeper has spent on the call
+    is_short: bool = False  # its machine has no memory to spare between copies
+
+
+ReadPages = Callable[[Numbers], Iterable[list[memoryview]]]
 
 
 class Keepers(Protocol):
     """The keepers of one job, each named by its machine and its address."""
 
-    def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
-        """Returns the keeper's processor time."""
+    def put(self, machine: str, address: str, put: Put, read: ReadPages) -> Reply: ...
 
-    def get(self, machine: str, address: str, wanted: Get) -> memoryview: ...
+    def get(self, machine: str, address: str, wanted: Get, pages: Sequence[memoryview]) -> bytes:
+        """Fills `pages`, and returns the tail."""
 
 
 def target_name(machine: str) -> str:
@@ -52,15 +57,19 @@ class RemoteKeepers:
         self._idle: dict[tuple[str, str], tuple[Stream, float]] = {}  # by machine and address, each with its last use
         self._lock = threading.Lock()
 
-    def put(self, machine: str, address: str, put: Put, pages: memoryview) -> float:
-        put = structs.replace(put, pages_at=np.frombuffer(pages, np.uint8).ctypes.data)
+    def put(self, machine: str, address: str, put: Put, read: ReadPages) -> Reply:
         with self._asking(machine, address, put) as stream:
-            stream.write([*ranges_of(pages, np.frombuffer(_read_reply(stream)[1], np.intp)), memoryview(END)])
-            return _read_reply(stream)[0].cpu_s
+            for some in read(np.frombuffer(_read_reply(stream)[1], np.intp)):
+                stream.write(some)
+            stream.write([memoryview(END)])
+            return _read_reply(stream)[0]
 
-    def get(self, machine: str, address: str, wanted: Get) -> memoryview:
+    def get(self, machine: str, address: str, wanted: Get, pages: Sequence[memoryview]) -> bytes:
         with self._asking(machine, address, wanted) as stream:
-            return _read_reply(stream)[1]
+            tail = bytes(_read_reply(stream)[1])
+            for gap in pages:
+                stream.read_into(gap)
+            return tail
 
     @contextmanager
     def _asking(self, machine: str, address: str, request: Put | Get) -> Iterator[Stream]:

@@ -1,12 +1,13 @@
 """What one machine holds of one job's fast copies. Calls may come from any thread.
 
-A page is known by the hash of its contents, and lies in a *slot* of the keeper's memory. Pages that have not changed
+A page is named by the hash of its contents, and lies in a *slot* of the keeper's memory. Pages that have not changed
 since the last copy, or that ranks have in common, take one slot and are sent once.
 """
 
+import math
 import mmap
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
@@ -17,9 +18,13 @@ from numpy.typing import NDArray
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
 from ebbtide.store.images import first_equal, runs_of
 
-ROOM_SHARE = 0.25  # of a machine's memory
+ROOM_SHARE = 0.6  # of a machine's memory, which its keepers may take while copies are being replaced
+AMPLE_SHARE = 1 / 3  # up to this share, the memory of a replaced copy is kept for the next, since fresh pages cost time
 CHECK_EVERY = 61  # each copy checks one in this many of the pages that it may build on, and the next checks others
-_PROBED_WORDS = range(0, PAGE_BYTES // 8, 73)  # and every page that has zeros in all these words
+PARITY_MARK = np.uint64(0xFFFF)  # set in the second half of a name that is not its page's hash
+ZEROS = hash_pages(memoryview(bytes(PAGE_BYTES)), np.arange(1))[0]  # the name of a page of zeros
+_PROBED_WORDS = range(0, PAGE_BYTES // 8, 73)
+_PAGES_AT_ONCE = 256  # that are read whole, or given back to the kernel
 _NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
@@ -31,20 +36,21 @@ class KeeperError(Exception):
 
 
 class Put(Struct, frozen=True, array_like=True, tag=True):
-    """Asks a keeper to hold one rank of a copy."""
+    """Asks a keeper to hold one rank of a copy, or one shard of it."""
 
     stamp: Stamp
     rank: int
     task: int
     recorded: Stamp | None  # the copy that a rollback would go to. No other older one is needed
-    hashes: bytes  # of its pages
+    hashes: bytes  # the names of its pages
     tail: bytes  # what follows those
-    pages_at: int = 0  # their address in the task's process
+    pages_at: int = 0  # their address in the task's process, if they lie there in order
 
 
 class Get(Struct, frozen=True, array_like=True, tag=True):
     stamp: Stamp
     rank: int
+    pages: int  # that the reader expects
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,15 +69,24 @@ def ranges_of(pages: memoryview, numbers: Numbers) -> list[memoryview]:
 class Room:
     """The memory that all the keepers of a machine may take together."""
 
-    def __init__(self, most_bytes: int) -> None:
-        self.most_bytes, self.used_bytes = most_bytes, 0
-        self._lock = threading.Lock()
+    def __init__(
+        self, most_bytes: int, ample_bytes: float = math.inf, available: Callable[[], float] = lambda: math.inf
+    ) -> None:
+        """`available` gives the bytes that the kernel could free. Those of keepers are among them."""
+        self.most_bytes, self.ample_bytes, self.used_bytes = most_bytes, ample_bytes, 0
+        self._available, self._lock = available, threading.Lock()
 
-    def count(self, more_bytes: int) -> None:
+    def take(self, more_bytes: int) -> None:
         with self._lock:
-            if more_bytes > 0 and self.used_bytes + more_bytes > self.most_bytes:
+            if more_bytes and self.used_bytes + more_bytes > self.most_bytes:
                 raise KeeperError(f"its room for copies, {self.most_bytes >> 20} MiB, is full")
+            if self.used_bytes + more_bytes > self._available():
+                raise KeeperError("its programs leave too little memory for copies")
             self.used_bytes += more_bytes
+
+    def give_back(self, size: int) -> None:
+        with self._lock:
+            self.used_bytes -= size
 
 
 class _Index:
@@ -96,18 +111,23 @@ class Keeper:
         self._memory = mmap.mmap(-1, most_slots * PAGE_BYTES, mmap.MAP_PRIVATE)
         self.pages, self._hashes = memoryview(self._memory), np.zeros(most_slots, HASH)
         self._advise(mmap.MADV_HUGEPAGE, 0, most_slots)
-        self._end, self._free = 0, _NO_SLOTS  # the slots from `_end` on take no memory
+        self._has_memory = np.zeros(0, bool)  # by slot. No later one has any
+        self._free = _NO_SLOTS  # those with memory come first
         self._held: dict[tuple[Stamp, int], tuple[Numbers, bytes]] = {}  # each rank's slots and tail
         self._arriving: set[Arrival] = set()
         self._newest: Stamp = (0, 0)
         self._of_recorded: _Index | None = None
         self._of_task: dict[int, _Index] = {}  # the last rank that each worker has given to the newest copy
         self._is_closed = False
+        self.is_short = False  # of memory, when a copy was last recorded
 
-    def get(self, wanted: Get) -> list[memoryview]:
-        if (found := self._held.get((wanted.stamp, wanted.rank))) is None:
+    def get(self, wanted: Get) -> tuple[list[memoryview], bytes]:
+        """Returns the pages and the tail."""
+        if (found := self._held.get((wanted.stamp, wanted.rank))) is None or len(found[0]) != wanted.pages:
             raise KeeperError("it does not have that copy")
-        return [*ranges_of(self.pages, found[0]), memoryview(found[1])]
+        if self._has_lost_pages(found[0]):
+            raise KeeperError("it ran short of memory, and has lost a part of that copy")
+        return ranges_of(self.pages, found[0]), found[1]
 
     @contextmanager
     def receiving(self, put: Put) -> Iterator[Arrival]:
@@ -131,38 +151,64 @@ class Keeper:
             with self._lock:
                 self._arriving.remove(arrival)
 
+    def follow(self, recorded: Stamp) -> None:
+        """The controller has recorded this copy, so no rollback will need an older one."""
+        with self._lock:
+            self.is_short = self._room.used_bytes > self._room.ample_bytes
+            if recorded >= self._newest and not self._arriving:  # or else the next copy drops them
+                self._keep_only(recorded)
+                if self.is_short:
+                    self._give_back(self._free)
+
     def close(self) -> None:
         with self._lock:
             self._is_closed, self._held = True, {}
-            self._shrink(0)
+            self._give_back(np.arange(len(self._has_memory)), shortest=1)
 
     def _check_wanted(self, put: Put) -> None:
         if self._is_closed or put.stamp < self._newest:
             raise KeeperError("the job has gone past that copy")
 
     def _begin_copy(self, stamp: Stamp, recorded: Stamp | None) -> None:
-        self._held = {name: held for name, held in self._held.items() if name[0] == recorded}
-        is_used = np.zeros(self._end, bool)
+        kept = self._keep_only(recorded)
+        # A new attempt may have met damage here, so it builds on nothing.
+        if len(kept) and stamp[0] == self._newest[0] and self._seems_intact(kept, stamp[1]):
+            self._of_recorded = _Index(self._hashes, kept)
+        self._newest = stamp
+        if self._has_memory.sum() > 3 * len(kept):  # the job has moved away, or shrunk
+            self._give_back(self._free, shortest=_PAGES_AT_ONCE if len(kept) else 1)
+
+    def _keep_only(self, stamp: Stamp | None) -> Numbers:
+        """Returns that copy's slots, and frees the others."""
+        self._held = {name: held for name, held in self._held.items() if name[0] == stamp}
+        self._of_recorded, self._of_task = None, {}
+        is_used = np.zeros(len(self._has_memory), bool)
         for slots, _ in self._held.values():
             is_used[slots] = True
         kept = np.flatnonzero(is_used)
-        # A new attempt may have met damage here, so it builds on nothing.
-        may_build = len(kept) and stamp[0] == self._newest[0] and self._seems_intact(kept, stamp[1])
-        self._newest, self._of_recorded, self._of_task = stamp, _Index(self._hashes, kept) if may_build else None, {}
         for arrival in self._arriving:  # a worker that was paused may yet write to these
             is_used[arrival.slots] = True
-        if self._end > 3 * len(kept):
-            self._shrink(int(np.flatnonzero(is_used).max(initial=-1)) + 1)
-        self._free = np.flatnonzero(~is_used[: self._end])
+        self._set_free(np.flatnonzero(~is_used))
+        return kept
+
+    def _set_free(self, slots: Numbers) -> None:
+        self._free = slots[np.argsort(~self._has_memory[slots], kind="stable")]
 
     def _seems_intact(self, slots: Numbers, iteration: int) -> bool:
-        """Pages that the kernel has taken back read as zeros, and would otherwise pass from copy to copy."""
+        """Damage would otherwise pass from copy to copy."""
         sample = slots[np.random.default_rng(iteration).integers(min(CHECK_EVERY, len(slots))) :: CHECK_EVERY]
-        words, zeroed = np.frombuffer(self.pages, np.uint64).reshape(-1, PAGE_BYTES // 8), slots
+        sample = sample[_halves(self._hashes)[sample, 1] & PARITY_MARK != PARITY_MARK]
+        has_its_hashes = hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes()
+        return has_its_hashes and not self._has_lost_pages(slots)
+
+    def _has_lost_pages(self, slots: Numbers) -> bool:
+        """A page that the kernel has taken back reads as zeros."""
+        words = np.frombuffer(self.pages, np.uint64).reshape(-1, PAGE_BYTES // 8)
         for word in _PROBED_WORDS:
-            zeroed = zeroed[words[zeroed, word] == 0]
-        sample = np.union1d(sample, zeroed)
-        return hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes()
+            slots = slots[words[slots, word] == 0]
+        slots = slots[self._hashes[slots] != ZEROS]
+        some = (slots[first:][:_PAGES_AT_ONCE] for first in range(0, len(slots), _PAGES_AT_ONCE))
+        return not all(words[chosen].any(axis=1).all() for chosen in some)
 
     def _find_slots(self, put: Put) -> tuple[Numbers, Arrival]:
         hashes = np.frombuffer(put.hashes, HASH)
@@ -178,16 +224,20 @@ class Keeper:
         return slots[firsts], Arrival(lacking, new)
 
     def _take_slots(self, count: int) -> Numbers:
-        fresh = max(count - len(self._free), 0)
-        self._room.count(fresh * PAGE_BYTES)
-        slots = np.concatenate([self._free[:count], np.arange(self._end, self._end + fresh)])
-        self._free, self._end = self._free[count:], self._end + fresh
-        return slots
+        reused, end = self._free[:count], len(self._has_memory)
+        self._room.take((count - int(self._has_memory[reused].sum())) * PAGE_BYTES)
+        self._free, self._has_memory = self._free[count:], np.r_[self._has_memory, np.ones(count - len(reused), bool)]
+        self._has_memory[reused] = True
+        return np.r_[np.sort(reused), end : len(self._has_memory)]
 
-    def _shrink(self, end: int) -> None:
-        self._advise(mmap.MADV_DONTNEED, end, self._end)
-        self._room.count((end - self._end) * PAGE_BYTES)
-        self._end = end
+    def _give_back(self, slots: Numbers, shortest: int = _PAGES_AT_ONCE) -> None:
+        """Short runs keep their memory, since freeing them would split huge pages for little."""
+        for first, end in runs_of(np.sort(slots[self._has_memory[slots]])):
+            if end - first >= shortest:
+                self._advise(mmap.MADV_DONTNEED, first, end)
+                self._has_memory[first:end] = False
+                self._room.give_back((end - first) * PAGE_BYTES)
+        self._set_free(self._free)
 
     def _advise(self, advice: int, first: int, end: int) -> None:
         with suppress(OSError):  # a kernel may have no huge pages, and locked memory cannot be freed

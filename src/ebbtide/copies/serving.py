@@ -7,9 +7,21 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+import psutil
 
 from ebbtide.copies.client import END, STALL_S, Reply, target_name
-from ebbtide.copies.keeper import ROOM_SHARE, Arrival, Get, Keeper, KeeperError, Put, Room, ranges_of
+from ebbtide.copies.keeper import (
+    AMPLE_SHARE,
+    ROOM_SHARE,
+    Arrival,
+    Get,
+    Keeper,
+    KeeperError,
+    Put,
+    Room,
+    Stamp,
+    ranges_of,
+)
 from ebbtide.snapshot.pages import read_buffer
 from ebbtide.transport.bulk import StreamListener
 from ebbtide.transport.identity import Identity
@@ -28,7 +40,8 @@ class MachineKeepers:
         self, machine: str, host: str, network: Network, memory_bytes: int, pid_of: Callable[[str, int], int]
     ) -> None:
         """`pid_of` gives the process of a job's task, or 0 if that is not on this machine. Any thread may call it."""
-        self.room, self._pid_of = Room(int(ROOM_SHARE * memory_bytes)), pid_of
+        self.room = Room(int(ROOM_SHARE * memory_bytes), AMPLE_SHARE * memory_bytes, _available_bytes)
+        self._pid_of = pid_of
         self._target, self._host, self._network = target_name(machine), host, network
         self._by_job: dict[str, tuple[Keeper, StreamListener]] = {}
 
@@ -48,6 +61,14 @@ class MachineKeepers:
                 listener = StreamListener(self._host, identities[job], self._network, self._target, serve, 2 * STALL_S)
                 self._by_job[job] = keeper, listener
 
+    def note_recorded(self, job: str, recorded: Stamp) -> None:
+        if job in self._by_job:
+            threading.Thread(target=self._by_job[job][0].follow, args=[recorded], name="free-copy", daemon=True).start()
+
+
+def _available_bytes() -> int:
+    return psutil.virtual_memory().available
+
 
 def _serve(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None:
     while True:  # until the worker closes the connection, or is silent for too long
@@ -62,14 +83,16 @@ def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> Non
     try:
         request = _decode_request(stream.read_payload()[0])
         if isinstance(request, Get):
-            reply(Reply(), *keeper.get(request))
+            pages, tail = keeper.get(request)
+            reply(Reply(), memoryview(tail))
+            stream.write(pages)
             return
         with keeper.receiving(request) as arrival:
             count = _read_from_worker(pid_of(request.task), request.pages_at, arrival, keeper.pages)
             reply(Reply(), arrival.lacking[count:].data)
             for gap in *ranges_of(keeper.pages, arrival.slots[count:]), memoryview(bytearray(END)):
                 stream.read_into(gap)
-        reply(Reply(cpu_s=time.thread_time() - began_s))
+        reply(Reply(cpu_s=time.thread_time() - began_s, is_short=keeper.is_short))
     except (KeeperError, msgspec.DecodeError) as error:
         reply(Reply(str(error)))
 
@@ -77,7 +100,7 @@ def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> Non
 def _read_from_worker(pid: int, address: int, arrival: Arrival, pages: memoryview) -> int:
     """Returns how many of the lacking pages it has read. A socket takes three times the processor time."""
     count, deadline = 0, time.monotonic() + _LONGEST_READ_S
-    while pid and count < len(arrival.slots) and time.monotonic() < deadline:
+    while pid and address and count < len(arrival.slots) and time.monotonic() < deadline:
         numbers, slots = arrival.lacking[count:][:_PAGES_A_READ], arrival.slots[count:][:_PAGES_A_READ]
         if not read_buffer(pid, address, numbers, slots, pages):
             break

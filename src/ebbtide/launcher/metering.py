@@ -228,7 +228,9 @@ class Meter:
         self._read_memory_at = perf_counter()
         for rank, resident in self._residents.items():
             self._accounts[rank].memory_bytes = sum(map(linux.private_bytes, resident.pids())) + RING_BYTES
-        return linux.private_bytes(getpid()) + sum(self._accounts[rank].memory_bytes for rank in self._residents)
+        unreserved = sum(one.unreserved_bytes for one in self._residents.values() if not len(one.buffer))
+        own_bytes = linux.private_bytes(getpid()) + unreserved  # the next capture needs that memory again
+        return own_bytes + sum(self._accounts[rank].memory_bytes for rank in self._residents)
 
 
 def sample_gap_s(awake_s: float) -> float:

@@ -58,6 +58,8 @@ class KeptRank(Struct, frozen=True, array_like=True):
     body_bytes: int
     checksum: str
     is_image: bool  # or else it is only its state
+    data_shards: int = 1  # as many of the holders can rebuild it: see `copies/code.py`
+    shards: list[int] = []  # the one that each holder has
 
 
 class OutputIndex(Struct, frozen=True):

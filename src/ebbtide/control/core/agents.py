@@ -47,6 +47,7 @@ class Agents:
         self._keeps_idle = False
         self._ordered: dict[str, dict[TaskKey, TaskOrder]] = {}
         self._keepers: dict[str, set[str]] = {}  # by job, the machines that are to keep its fast copies
+        self._recorded: dict[str, tuple[int, int]] = {}  # and the copy that they were last told of
         self._kept: dict[str, set[str]] = {}  # the same, by machine
 
     def add_round_trip(self, seconds: float) -> None:
@@ -67,8 +68,12 @@ class Agents:
     def ordered(self, machine: str) -> list[TaskOrder]:
         return list(self._ordered.get(machine, {}).values())
 
-    def keep_copies(self, job: str, machines: set[str]) -> None:
-        """Exactly these machines are to keep the job's fast copies."""
+    def keep_copies(self, job: str, machines: set[str], recorded: tuple[int, int] | None = None) -> None:
+        """Exactly these machines are to keep the job's fast copies, from the `recorded` one on."""
+        if self._recorded.pop(job, None) != recorded and recorded:
+            self._outbox.resend_orders(sorted(machines))
+        if recorded and machines:
+            self._recorded[job] = recorded
         for machine in sorted(machines ^ self._keepers.pop(job, set())):
             if jobs := self._kept.pop(machine, set()) ^ {job}:
                 self._kept[machine] = jobs
@@ -201,7 +206,8 @@ class Agents:
         keeps = sorted(self._kept.get(machine, ()))
         identities = {job: launch_spec_of(job).identity for job in keeps if job not in agent.keepers}
         orders = Orders(*stamp, agent.record.incarnation, tasks, launch_specs, self._heartbeats.machines, renews)
-        return structs.replace(orders, store=store, keeps=keeps, identities=identities)
+        recorded = {job: self._recorded[job] for job in keeps if job in self._recorded}
+        return structs.replace(orders, store=store, keeps=keeps, identities=identities, recorded=recorded)
 
 
 class LingeringTasks:

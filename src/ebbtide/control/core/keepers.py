@@ -1,8 +1,9 @@
 """Which machines keep each job's fast copies.
 
 They are the machines of its workers, one more if those are too few, and any that hold its recorded copy. The allocator
-knows nothing of copies. A job replaces its copy as soon as a holder is marked to go, and the release waits for that.
-A job that waits for machines cannot, so it gets an attempt on a holder, which only saves the copy.
+knows nothing of copies. A holder may go at once if the copy could then still lose another, as most coded copies can.
+Otherwise the job replaces its copy as soon as the holder is marked to go, and the release waits for that. A job that
+waits for machines cannot, so it gets an attempt on a holder, which only saves the copy.
 
 A copy that is being made may use any keeper. So while a job makes copies, keepers are dismissed only at the moment that
 one is recorded, when the next cannot have begun.
@@ -37,10 +38,14 @@ class Keepers:
         self._held_since = {one: at for one, at in self._held_since.items() if one in known and not agents.is_busy(one)}
         if not plan.release and not any(map(agents.kept_jobs, changed)):
             return
+        released = frozenset(plan.release)
         for job in self._jobs.values():
             if not changed.isdisjoint(agents.keepers_of(job.full_id)):
                 self.follow(job)
-            if (copy := job.work.copy) and copy.ref.iteration > job.work.saved_iteration:
+            copy = job.work.copy
+            if not copy or copy.ref.iteration <= job.work.saved_iteration or released.isdisjoint(copy.holders):
+                continue
+            if copy.is_exposed(frozenset(filter(self._will_last, copy.holders)) - released):
                 for holder in plan.release.keys() & copy.holders:
                     if (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
                         del plan.release[holder]
@@ -64,7 +69,7 @@ class Keepers:
         if job.has_tasks and job.copies.are_wanted is not False and not job.copies.has_new:
             machines.update(agents.keepers_of(job.full_id), found)
         job.copies.has_new = False
-        agents.keep_copies(job.full_id, machines)
+        agents.keep_copies(job.full_id, machines, recorded.stamp if recorded else None)
         addresses = {one: address for one in sorted(machines) if (address := agents.keeper_address(one, job.full_id))}
         lasting = frozenset(filter(self._will_last, addresses))
         going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))

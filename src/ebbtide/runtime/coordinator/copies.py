@@ -1,8 +1,10 @@
 """Decides whether a job makes fast copies, how often, and where each rank goes. See journal/fast-copies.md.
 
-A copy is a checkpoint whose ranks go to keepers: one on the rank's own machine, and one on another. Its output, files
-and manifest go to the store, where no reader sees them until a saved checkpoint follows. The copy counts once the
-controller has recorded it. Only then may the next begin, so keepers need room for two.
+A copy is a checkpoint whose ranks go to keepers. In a job on few machines each rank goes whole to its own machine and to
+another. In a wider one the copy is *coded*: each machine gets a shard of each rank. See journal/coded-copies.md.
+
+The copy's output, files and manifest go to the store, where no reader sees them until a saved checkpoint follows. The
+copy counts once the controller has recorded it. Only then may the next begin, so keepers need room for two.
 """
 
 import math
@@ -20,9 +22,14 @@ from ebbtide.store.manifest import KeptRank
 
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
 MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more
+MOST_CODED_SHARE = 0.03  # the same for coded copies
 NETWORK_SHARE = 1 / 3  # of the time, for which copies may be on their way
 LARGE_STATE_BYTES = 64 << 20  # for each worker at the fixed size. Saving this much that often would cost too much
 COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
+FEWEST_CODED = 9  # machines. A code takes twice the processor time, and on fewer whole ranks outlast most waves too
+MOST_SHARDS = 20  # each costs a worker a connection. A job on more machines is coded in groups
+PARITY_SHARE = 3 / 8  # of the shards, so a group outlasts three in four of the waves that take a third of all machines
+SHUNNED_COPIES = 8  # a keeper that has refused a shard is left out of so many coded copies
 _MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
 _MOST_DOUBLINGS = 3
 
@@ -47,6 +54,7 @@ class Copies:
     _lasted: frozenset[str] = frozenset()  # the lasting keepers when the last copy began
     _failures: int = 0  # copies in a row that too few keepers took
     _refusal: str = ""  # why, for the last of those
+    _shunned: dict[str, int] = field(default_factory=dict)  # by machine, for how many more copies
     # The least of the last three counts. The first two copies must find fresh memory, which later ones reuse.
     _cpu_s: tuple[float, ...] = (0.0,)
     _took_s: tuple[float, ...] = (0.0,)
@@ -93,19 +101,21 @@ class Copies:
     def gap_s(self) -> float:
         longest_s = LOST_WORK_S / self.speed - self.took_s
         best_s = best_gap_s(self.cpu_s, self.plan.between_failures_s) if self.cpu_s else longest_s
-        affordable_s = self.cpu_s / (MOST_SHARE * min(self.speed, _MOST_SPEEDUP))
+        share = MOST_CODED_SHARE if self.offered and self.offered.spares > 1 else MOST_SHARE
+        affordable_s = self.cpu_s / (share * min(self.speed, _MOST_SPEEDUP))
         return max(min(best_s, longest_s), self.least_gap_s, affordable_s, self.took_s / NETWORK_SHARE)
 
     @property
     def due_at(self) -> float:
-        """A copy whose holder is going is replaced at once, unless the last try had the same keepers to choose from.
+        """A copy that needs a holder that is going is replaced at once, unless the last try had the same keepers.
 
-        It is also replaced sooner if a holder is only silent.
+        It is also replaced sooner if that holder is only silent.
         """
         recorded, lasting, gap_s = self.plan.recorded, self.plan.lasting, self.gap_s
-        if self.plan.going and lasting and lasting != self._lasted:
+        is_exposed = recorded and lasting and recorded.is_exposed(lasting)
+        if is_exposed and self.plan.going and lasting != self._lasted:
             gap_s = 0.0
-        elif recorded and lasting and not self._failures and not lasting.issuperset(recorded.holders):
+        elif is_exposed and not self._failures:
             gap_s = max(self.least_gap_s, gap_s / 2)
         return self.began_at + gap_s * 2.0 ** min(max(self._failures - 1, 0), _MOST_DOUBLINGS)
 
@@ -135,50 +145,73 @@ class Copies:
     ) -> dict[int, KeepOrder]:
         """Returns what to tell each worker, given its machine. With no keepers, the step only leads to a save."""
         plan, recorded, self.began_at = self.plan, self.plan.recorded, now
-        stamp = (recorded.ref.term, recorded.ref.iteration) if recorded else None
-        chosen, self._lasted = choose_keepers(machines, plan.lasting), plan.lasting
+        stamp, self._lasted = recorded.stamp if recorded else None, plan.lasting
+        sound = sorted(plan.lasting.intersection(machines.values()).difference(self._shunned))
+        is_coded = len(sound) >= FEWEST_CODED
+        chosen = choose_groups(machines, sound) if is_coded else choose_keepers(machines, plan.lasting)
         addresses = plan.keepers if keeps and self.may_keep else {}
         with_mapped &= bool(addresses)
-        return {
-            task: KeepOrder({one: addresses[one] for one in some if one in addresses}, stamp, is_saved, with_mapped)
-            for task, some in chosen.items()
-        }
+        orders = {}
+        for task, some in chosen.items():
+            keepers = {one: addresses[one] for one in some if one in addresses}
+            shards = data_shards(len(keepers)) if is_coded and keepers else 1
+            orders[task] = KeepOrder(keepers, stamp, is_saved, with_mapped, shards)
+        return orders
 
     def committed(
         self, ref: CheckpointRef, kept: Sequence[KeptRank], refusals: Mapping[str, str], cpu_s: float, took_s: float
     ) -> bool:
         """Offers the copy, if it would outlast any one machine. Otherwise the recorded one is worth more."""
-        if any(len(rank.holders) < HOLDERS for rank in kept):
+        self._shunned = {machine: left - 1 for machine, left in self._shunned.items() if left > 1}
+        self._shunned |= dict.fromkeys(refusals, SHUNNED_COPIES)
+        if (spares := min(len(rank.holders) - rank.data_shards for rank in kept)) < 1:
             causes = (f"{machine} has refused the last, since {cause}" for machine, cause in refusals.items())
             self._failures, self._refusal = self._failures + 1, min(causes, default="too few machines will last")
             return False
         holders = tuple(sorted({machine for rank in kept for machine in rank.holders}))
-        self.offered = CopyRef(ref, holders, took_s)
+        self.offered = CopyRef(ref, holders, took_s, spares)
         self._offer_began_at, self._failures, self._refusal = self.began_at, 0, ""
         self._cpu_s, self._took_s = (*self._cpu_s[-2:], cpu_s), (*self._took_s[-2:], took_s)
         return True
 
     def sources(self, machine: str, kept: Sequence[KeptRank]) -> dict[str, str]:
-        """The keepers that a worker on `machine` asks for these ranks: its own first, and those in doubt last."""
+        """The keepers that a worker on `machine` asks for these ranks: its own first, and those in doubt last.
+
+        Each machine begins elsewhere in the order of names, so that all keepers send at once.
+        """
         holders = {holder for rank in kept for holder in rank.holders} & self.plan.keepers.keys()
-        in_order = sorted(holders, key=lambda holder: (holder != machine, holder not in self.plan.lasting, holder))
+        in_order = sorted(
+            holders, key=lambda holder: (holder != machine, holder not in self.plan.lasting, holder < machine, holder)
+        )
         return {holder: self.plan.keepers[holder] for holder in in_order}
+
+
+def data_shards(shards: int) -> int:
+    return shards - math.ceil(PARITY_SHARE * shards)
+
+
+def choose_groups(machines: Mapping[int, str], sound: list[str]) -> dict[int, list[str]]:
+    """For each worker of a coded copy, the machines that take its shards. Workers share out evenly among the groups."""
+    count = math.ceil(len(sound) / MOST_SHARDS)
+    return {task: sound[task % count :: count] for task in machines}
 
 
 def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict[int, list[str]]:
     """For each worker: its own machine, a partner, and a reserve in case one of those fails.
 
-    An own machine that will not last is only the reserve.
-    A partner is the machine of the worker half the job away, so each machine receives about as much as it sends.
+    Machines with about as many workers are each other's partners, and an odd one makes a ring of three. Any further
+    pair that held a rank would be one more whose loss takes the copy. An own machine that will not last is the reserve.
     """
-    tasks = sorted(machines, key=lambda task: (machines[task], task))
-    ring = [machines[task] for task in tasks]
+    sizes = Counter(machines.values())
+    ring = sorted(lasting.intersection(sizes), key=lambda machine: (-sizes[machine].bit_length(), machine))
+    partners = {machine: ring[place ^ 1] for place, machine in enumerate(ring[: len(ring) // 2 * 2])}
+    if len(ring) % 2 and len(ring) > 1:
+        partners |= {ring[-2]: ring[-1], ring[-1]: ring[-3]}
     others, chosen = sorted(lasting.difference(ring)), {}
-    for place, task in enumerate(tasks):
-        opposite = (place + len(ring) // 2) % len(ring)
-        candidates = dict.fromkeys([*ring[opposite:], *ring[:opposite], *others])
-        partners = [machine for machine in candidates if machine in lasting and machine != machines[task]]
-        chosen[task] = sorted([machines[task], *partners[:HOLDERS]], key=lambda machine: machine not in lasting)
+    for task, own in machines.items():
+        first = ring.index(partners[own]) if own in partners else task % max(len(ring), 1)
+        some = [machine for machine in [*ring[first:], *ring[:first], *others] if machine != own][:HOLDERS]
+        chosen[task] = [own, *some] if own in lasting else [*some, own]
     return chosen
 
 
@@ -189,6 +222,8 @@ def near_their_copies(
 
     A job that has its old size keeps its old groups of ranks. Otherwise the groups are those of `planned`.
     """
+    if kept[0].data_shards > 1:  # no machine has more of a rank than another
+        return planned
     has_old_size = len({rank.task for rank in kept}) == len(machines)
     groups = defaultdict[int, list[KeptRank]](list)
     for rank in kept:
