@@ -25,9 +25,10 @@ def main():
     parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing claims")
     parser.add_argument("--copying", action="store_true", help="have all jobs make fast copies, and damage those")
     parser.add_argument("--slow-store", action="store_true", help="have uploads take seconds, so that moves meet them")
+    parser.add_argument("--coded", action="store_true", help="as --copying, with a job wide enough for coded copies")
     options = parser.parse_args()
     kind = {"chatty": options.chatty, "sharing": options.sharing, "copying": options.copying}
-    kind["slow_store"] = options.slow_store
+    kind |= {"slow_store": options.slow_store, "coded": options.coded}
     if options.story:
         outcome = play(options.first, story=True, **kind)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")

@@ -15,6 +15,7 @@ from tests.sim.model_ranks import is_cut, memory_of
 from tests.sim.tasks import deliver
 
 DAMAGES = ("flipped", "torn", "stale", "missing")
+REBUILT = "an attempt begins from a copy that has several machines to spare"
 MADE, RESTORED, LOST, SAVED_LATE = (
     "a copy is recorded",
     "an attempt begins from a copy that is later than the saved checkpoint",
@@ -49,7 +50,7 @@ def snapshot_of(keeper):
 
 
 class CopyJudge:
-    """A copy is recorded only if it is whole and right, and a rollback goes to it unless too many holders have failed."""
+    """A copy is recorded only if it is whole and right, and a rollback goes to it unless too many holders fail."""
 
     def __init__(self, judge, demand):
         self._judge, self._world, self._demand = judge, judge.world, demand
@@ -78,6 +79,7 @@ class CopyJudge:
         if new.term > old.term and new.state not in ENDED:
             demand(new.restore_copy == has, "%s has the copy %s, and restores %s", name, has, new.restore_copy)
             marks[RESTORED] += bool(has) and has.ref.iteration > saved
+            marks[REBUILT] += bool(has) and has.spares > 1
         return is_lost
 
     def _check_whole(self, name, job, copy):

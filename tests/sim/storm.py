@@ -34,6 +34,7 @@ class Outcome:
     sharing: bool
     copying: bool
     slow_store: bool
+    coded: bool
 
     @property
     def fingerprint(self):
@@ -41,21 +42,23 @@ class Outcome:
 
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
-        command += " --copying" * self.copying + " --slow-store" * self.slow_store
+        command += " --copying" * self.copying + " --slow-store" * self.slow_store + " --coded" * self.coded
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_store=False):
+def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_store=False, coded=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     models, (step, party) = draw.sample(MODELS, 3), AIMS[seed % len(AIMS)]
     speed = draw.choice((1, 2, 4, 4, 4, 4))
     sizes = draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3)
+    if coded:  # a job must span at least four machines
+        copying, sizes = True, (1, sizes[1] + 8, sizes[2])
     world = World(seed, speed, *sizes, chatty, models, STEP_S, **({"save_every_s": SAVE_OFTEN_S} if copying else {}))
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
-    with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3, copying=copying):
+    with world.running(in_waves, large_parts, small_commits=draw.random() < 0.3, copying=copying, coded=coded):
         for aim in draw.sample(AIMS, 8 if fierce else draw.randint(0, 2)):
             world.aims.arm(*aim, chance=0.5, crash=draw.random() < 0.3)
         world.aims.arm(step, party, chance=0.8)
@@ -64,7 +67,7 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_sto
         if chatty:
             world.aims.arm(CROSSING, draw.choice(CROSSING_PARTIES), chance=0.02, crash=draw.random() < 0.6)
         if copying:
-            _threaten_copies(world, draw)
+            _threaten_copies(world, draw, coded)
         if slow_store:
             _slow_the_store(world)
         try:
@@ -74,7 +77,7 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_sto
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    kind = chatty, sharing, copying, slow_store
+    kind = chatty, sharing, copying, slow_store, coded
     return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, *kind)
 
 
@@ -136,9 +139,9 @@ def _brew(world, draw, step, fierce):
     kernel.after(3 * STORM_S, setattr, world, "noise", 0)
 
 
-def _threaten_copies(world, draw):
-    """Adds a job that spans two machines and runs for long enough to need its copies."""
-    world.client.later(0, world.client.submit, 6, 50, min(world.slots + 1, 5))
+def _threaten_copies(world, draw, coded):
+    """Adds a job that spans two machines or more, and runs for long enough to need its copies."""
+    world.client.later(0, world.client.submit, 6, 50, draw.randint(4, 6) if coded else min(world.slots + 1, 5))
     world.aims.arm(*COPY_AIMS[world.seed % len(COPY_AIMS)], chance=0.5, crash=draw.random() < 0.7)
     for kind in draw.choices((*COPY_KINDS, "crash_machine", "restart_agent", "pause_machine"), k=draw.randint(1, 4)):
         world.kernel.after(BOOT_S[1] / world.setup.speed + draw.uniform(2, STORM_S), world.faults.strike, kind)

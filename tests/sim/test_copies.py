@@ -663,6 +663,7 @@ def test_a_holder_that_dies_in_the_middle_of_a_rebuild_costs_no_more_work(tell_c
 
 def test_machines_leave_a_coded_copy_without_waiting_until_it_can_spare_no_more(tell_coded):
     story, copy, world = tell_coded(least=2)
+    world.ground.watchers.append(lambda task, _: setattr(task, "files_s", 20))  # the next copy is slow to come
     world.client.ask("scale", story.job, 3)
     world.until(lambda: len(story.machines) == 3)
     *spared, needed = sorted(set(copy.holders).difference(story.machines))
@@ -670,9 +671,9 @@ def test_machines_leave_a_coded_copy_without_waiting_until_it_can_spare_no_more(
         world.client.ask("drain", machine)
     world.until(lambda: set(spared).isdisjoint(world.cloud.running_machines()), within_s=10)
     assert story.record.copy == copy
-    story.upload_s = 6
     world.client.ask("drain", needed)
-    world.until(lambda: needed not in world.cloud.running_machines(), within_s=15)
+    world.until(lambda: needed not in world.cloud.running_machines(), within_s=45)
+    assert needed not in story.record.copy.holders
     world.faults.crash_machine(story.machines[0])
     assert story.await_recovery() > copy.ref.iteration
     world.finish()

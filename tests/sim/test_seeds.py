@@ -74,6 +74,14 @@ def test_jobs_that_make_fast_copies_survive_every_fault_of_those():
     assert not unseen
 
 
+def test_jobs_with_coded_copies_survive_every_fault_of_those():
+    unseen = {*COPY_KINDS, copies.REBUILT, copies.LOST}
+    for seed in range(MOST_TRIES * len(COPY_AIMS)):
+        if not (unseen := unseen - marks_of(seed, coded=True).keys()) and seed >= 10:
+            break
+    assert not unseen
+
+
 @pytest.mark.parametrize("copying", [False, True])
 def test_uploads_are_passed_on_amid_faults(copying):
     assert sum(marks_of(seed, copying=copying, slow_store=True)[PASSED_ON] for seed in range(10))

@@ -62,7 +62,7 @@ class World:
         self.controllers = [ControllerProcess(self, f"controller-{number}") for number in range(controllers)]
 
     @contextmanager
-    def running(self, in_waves=False, large_parts=False, small_commits=False, copying=False):
+    def running(self, in_waves=False, large_parts=False, small_commits=False, copying=False, coded=False):
         """Takes the nonces from the seed, and may lower limits of size so that small jobs meet them."""
         with ExitStack() as stack:
             nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
@@ -74,6 +74,7 @@ class World:
             changes += [(checkpointer, "INLINE_BYTES", 0)] * large_parts
             changes += [(outbox, "MAX_STEP_WRITES", 1)] * small_commits
             changes += [(copies, "LARGE_STATE_BYTES", 0), (copies, "LOST_WORK_S", 2 * SAVE_OFTEN_S)] * copying
+            changes += [(copies, "FEWEST_CODED", 4)] * coded
             stack.enter_context(patch.dict(POLICIES, fickle=Fickle))
             for change in changes:
                 stack.enter_context(patch.object(*change))

@@ -7,6 +7,7 @@ KEEPER, WRITER = "copies/keeper.py", "runtime/worker/copies.py"
 STORIES, KEEPERS = "tests/sim/test_copies.py::test_", "tests/copies/test_keepers.py::test_"
 SLOW_STORE, PASSING_ON = "tests/sim/test_slow_store.py::test_", "tests/runtime/test_passing_on.py::test_"
 UNSAVABLE = "tests/sim/test_unsavable.py::test_"
+CODE = "tests/copies/test_code.py::test_"
 PROGRESS = "tests/store/test_progress.py::test_"
 BAD_COPY = STORIES + "a_bad_copy_is_passed_over_for_the_other_or_else_for_the_store"
 DEAD_MACHINE = STORIES + "a_dead_machine_costs_under_30_s_though_nothing_is_saved_yet"
@@ -16,7 +17,7 @@ MUTANTS = [
         "copy-unchecked",
         "A stale, torn or damaged copy is never restored",
         BAD_COPY,
-        (WRITER, "if checksum([*_hashes_and_rest(body), label]) == kept.checksum:", "if True:"),
+        (WRITER, "if checksum([_hashes_and_rest(body)[0].tobytes(), tail]) == kept.checksum:", "if True:"),
     ),
     mutant(
         "lost-copy-is-damage",
@@ -40,7 +41,7 @@ MUTANTS = [
         "copy-on-one-machine",
         "A copy counts only if two machines hold each rank",
         STORIES + "a_copy_that_one_machine_alone_has_taken_does_not_replace_the_last",
-        (COPIES, "len(rank.holders) < HOLDERS for", "not rank.holders for"),
+        (COPIES, "for rank in kept)) < 1:", "for rank in kept)) < 0:"),
     ),
     mutant(
         "recorded-copy-dropped",
@@ -91,6 +92,48 @@ MUTANTS = [
         (KEEPER, " and self._seems_intact(kept, stamp[1])", ""),
     ),
     mutant(
+        "rebuilt-unchecked",
+        "A rebuilt rank is used only if it has its manifest's checksum",
+        STORIES + "a_rebuilt_rank_is_used_only_if_it_has_its_checksum",
+        (WRITER, "tail]) == kept.checksum:", "tail]) == kept.checksum or kept.data_shards > 1:"),
+    ),
+    mutant(
+        "rebuild-overwrites-shards",
+        "A rebuild from bad shards spoils no sound one",
+        CODE + "bad_shards_are_passed_over_and_a_wrong_rank_is_never_given",
+        (WRITER, "if overwrites else", "if False else"),
+    ),
+    mutant(
+        "coded-without-spare",
+        "A coded copy counts only if it could lose a machine",
+        STORIES + "a_coded_copy_that_could_lose_no_machine_does_not_replace_the_last",
+        (COPIES, "len(rank.holders) - rank.data_shards for", "len(rank.holders) - 1 for"),
+    ),
+    mutant(
+        "parity-mixed-up",
+        "A keeper never takes one shard's parity for another's",
+        CODE + "parity_is_right_after_the_group_has_changed",
+        ("copies/code.py", "np.array([shard, 0], np.uint64)", "np.array([0, 0], np.uint64)"),
+    ),
+    mutant(
+        "lost-parity-inherited",
+        "No copy is built on parity that the kernel has taken back",
+        CODE + "no_copy_builds_on_parity_that_the_kernel_has_taken",
+        (KEEPER, "has_its_hashes and not self._has_lost_pages(slots)", "has_its_hashes"),
+    ),
+    mutant(
+        "last-spare-released",
+        "A holder goes without waiting only if the copy could still lose another",
+        STORIES + "machines_leave_a_coded_copy_without_waiting_until_it_can_spare_no_more",
+        ("protocol/control.py", "lasting) >= self.spares", "lasting) > self.spares"),
+    ),
+    mutant(
+        "newer-copy-dropped",
+        "Late word of a recorded copy drops no newer one",
+        KEEPERS + "late_word_of_a_recorded_copy_costs_the_next_one_nothing",
+        (KEEPER, "if recorded >= self._newest and not", "if not"),
+    ),
+    mutant(
         "copied-output-dropped",
         "A checkpoint publishes the output of the copies before it",
         DEAD_MACHINE,
@@ -112,7 +155,7 @@ MUTANTS = [
         "copy-goes-with-holders",
         "A copy whose holder is going is replaced at once",
         STORIES + "a_copy_leaves_a_draining_machine_before_its_workers_do",
-        (COPIES, "if self.plan.going and lasting and lasting != self._lasted:", "if False:"),
+        (COPIES, "if is_exposed and self.plan.going and lasting != self._lasted:", "if False:"),
     ),
     mutant(
         "holder-released-early",

@@ -14,6 +14,7 @@ from collections.abc import Iterable, Mapping
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.protocol.control import CopyRef
 from ebbtide.protocol.peer import HOLDERS
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
@@ -38,17 +39,21 @@ class Keepers:
         self._held_since = {one: at for one, at in self._held_since.items() if one in known and not agents.is_busy(one)}
         if not plan.release and not any(map(agents.kept_jobs, changed)):
             return
-        released = frozenset(plan.release)
         for job in self._jobs.values():
             if not changed.isdisjoint(agents.keepers_of(job.full_id)):
                 self.follow(job)
-            copy = job.work.copy
-            if not copy or copy.ref.iteration <= job.work.saved_iteration or released.isdisjoint(copy.holders):
-                continue
-            if copy.is_exposed(frozenset(filter(self._will_last, copy.holders)) - released):
-                for holder in plan.release.keys() & copy.holders:
-                    if (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
-                        del plan.release[holder]
+            if (copy := job.work.copy) and copy.ref.iteration > job.work.saved_iteration:
+                self._spare_holders_of(copy, now, plan)
+
+    def _spare_holders_of(self, copy: CopyRef, now: float, plan: Plan) -> None:
+        """A holder that is only marked to go still counts, since its own release will come here too."""
+        ledger, gone = self._ledger, set[str]()
+        for holder in sorted(plan.release.keys() & copy.holders):
+            gone.add(holder)
+            left = (one for one in copy.holders if one in ledger.by_state[State.UP] and one in ledger.reachable)
+            is_needed = copy.is_exposed(frozenset(left) - gone)
+            if is_needed and (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
+                del plan.release[holder]
 
     def saver_for(self, job: Job) -> str | None:
         """The holder on which a job with no tasks must save its copy now, since a holder or the job is about to go."""

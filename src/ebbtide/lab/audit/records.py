@@ -116,7 +116,11 @@ class JobRecord:
 
 def copy_in(event: Event, name: str) -> Event | None:
     """A fast copy that the line names, in the form of a `copy` line."""
-    return {**copy["ref"], "holders": copy["holders"]} if (copy := event.get(name)) else None
+    return (
+        {**copy["ref"], "holders": copy["holders"], "spares": copy.get("spares", 1)}
+        if (copy := event.get(name))
+        else None
+    )
 
 
 def tasks_of(assignment: Event) -> dict[int, str]:

@@ -121,7 +121,7 @@ def _judge_copies(checks: Checks, job: str, record: JobRecord) -> None:
 
 
 def judge_lost_copies(checks: Checks, job: str, record: JobRecord, faults: list[Event]) -> None:
-    """Checks that faults explain each lost copy: they struck two of its holders, or one kept it from being read."""
+    """Checks that faults explain each lost copy: they struck more holders than it could spare, or cut one off."""
     for loss in (event for event in record.events if event["e"] == "copy_lost"):
         copy = record.copies[loss["key"]]
         made_at = copy.get("t", 0.0)  # a leader that inherits it does not say
@@ -129,7 +129,10 @@ def judge_lost_copies(checks: Checks, job: str, record: JobRecord, faults: list[
         struck = {fault.get("machine") for fault in earlier} & {*copy["holders"]}
         was_cut_off = any(fault["t"] + fault["for_s"] >= made_at for fault in earlier if fault.get("for_s"))
         checks["rollback"].expect(
-            len(struck) > 1 or was_cut_off, "job %s lost its copy %s, with no fault to explain it", job, loss["key"]
+            len(struck) > copy.get("spares", 1) or was_cut_off,
+            "job %s lost its copy %s, with no fault to explain it",
+            job,
+            loss["key"],
         )
 
 

@@ -1,7 +1,7 @@
 """Decides whether a job makes fast copies, how often, and where each rank goes. See journal/fast-copies.md.
 
-A copy is a checkpoint whose ranks go to keepers. In a job on few machines each rank goes whole to its own machine and to
-another. In a wider one the copy is *coded*: each machine gets a shard of each rank. See journal/coded-copies.md.
+A copy is a checkpoint whose ranks go to keepers. In a job on few machines each rank goes whole to its own machine and
+to another. In a wider one the copy is *coded*: each machine gets a shard of each rank. See journal/coded-copies.md.
 
 The copy's output, files and manifest go to the store, where no reader sees them until a saved checkpoint follows. The
 copy counts once the controller has recorded it. Only then may the next begin, so keepers need room for two.
