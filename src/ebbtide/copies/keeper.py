@@ -228,7 +228,7 @@ class Keeper:
         self._room.take((count - int(self._has_memory[reused].sum())) * PAGE_BYTES)
         self._free, self._has_memory = self._free[count:], np.r_[self._has_memory, np.ones(count - len(reused), bool)]
         self._has_memory[reused] = True
-        return np.r_[np.sort(reused), end : len(self._has_memory)]
+        return np.concatenate([np.sort(reused), np.arange(end, len(self._has_memory))])
 
     def _give_back(self, slots: Numbers, shortest: int = _PAGES_AT_ONCE) -> None:
         """Short runs keep their memory, since freeing them would split huge pages for little."""
