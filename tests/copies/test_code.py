@@ -8,7 +8,8 @@ import numpy as np
 import pytest
 
 from ebbtide.copies.client import Reply
-from ebbtide.copies.keeper import Keeper, Room, ranges_of
+from ebbtide.copies.keeper import Keeper, ranges_of
+from ebbtide.copies.room import Room
 from ebbtide.launcher.interface import RankCopy
 from ebbtide.protocol.control import CopyPlan
 from ebbtide.protocol.peer import HOLDERS, KeepOrder
@@ -112,7 +113,7 @@ def test_no_copy_builds_on_parity_that_the_kernel_has_taken():
 def test_parity_is_right_after_the_group_has_changed():
     group = Group(10)
     group.write(1)
-    group.keepers = dict(reversed(group.keepers.items()))
+    group.keepers["m8"] = group.keepers.pop("m8")
     assert group.reads_right(group.write(2), list(group.keepers)[4:])
     del group.keepers["m0"]
     assert group.reads_right(group.write(3), list(group.keepers)[4:])

@@ -15,7 +15,8 @@ import pytest
 
 from ebbtide.copies import client, serving
 from ebbtide.copies.client import RemoteKeepers
-from ebbtide.copies.keeper import ROOM_SHARE, Get, KeeperError, Put, ranges_of
+from ebbtide.copies.keeper import Get, Put, ranges_of
+from ebbtide.copies.room import ROOM_SHARE, KeeperError
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
@@ -246,10 +247,15 @@ def test_a_coded_rank_comes_back_over_sockets_from_data_and_parity(pool):
         assert read_kept(pool.keepers, {one: addresses[one] for one in addresses if one != lost}, kept) == pool.rank
 
 
-@pytest.mark.parametrize("is_ample", [False, True])
-def test_a_replaced_copy_gives_its_memory_back_unless_the_machine_has_plenty(is_ample, pool):
-    machine = pool.machines["partner"]
-    keeper, machine.room.ample_bytes = machine._by_job["a"][0], (1.5 + is_ample) * PAGES * PAGE_BYTES
+@pytest.mark.parametrize(
+    ("ample", "fresh_s", "available", "is_ample"),
+    [(1.5, 0, 9, False), (2.5, 0, 9, True), (1.5, 1, 9, True), (2.5, 1, 3, False)],
+)
+def test_a_replaced_copy_gives_its_memory_back_if_that_is_cheap_or_needed(ample, fresh_s, available, is_ample, pool):
+    machine, size = pool.machines["partner"], PAGES * PAGE_BYTES
+    keeper, machine.room.ample_bytes = machine._by_job["a"][0], ample * size
+    machine.room._available = lambda: available * size
+    machine.room.note_fresh(size, fresh_s)
     for iteration in range(1, 6):
         pool.pages += 1
         written = pool.write((1, iteration), (1, iteration - 1))

@@ -1,7 +1,8 @@
 """One machine's agent: the real `TaskManager`, with tasks of `tasks.py` for its processes."""
 
 from ebbtide.agent import machine
-from ebbtide.copies.keeper import Keeper, Room
+from ebbtide.copies.keeper import Keeper
+from ebbtide.copies.room import Room
 from ebbtide.protocol import peer
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.protocol.control import HEARTBEAT_S, Directive, MachineReport, Orders

@@ -44,7 +44,7 @@ def snapshot_of(keeper):
     fields = {
         name: shallow_copy(value)
         for name, value in vars(keeper).items()
-        if name not in ("_room", "_lock", "_memory", "pages")
+        if name not in ("room", "_lock", "_memory", "pages")
     }
     return fields, bytes(keeper.pages[: len(keeper._has_memory) * PAGE_BYTES])
 

@@ -7,7 +7,8 @@ import msgspec
 
 from ebbtide.base.trouble import Trouble
 from ebbtide.copies.client import Reply
-from ebbtide.copies.keeper import KeeperError, ranges_of
+from ebbtide.copies.keeper import ranges_of
+from ebbtide.copies.room import KeeperError
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import HEARTBEAT_S
 from ebbtide.runtime import actions

@@ -3,7 +3,8 @@
 Each machine's agent has a *keeper* for each job that the controller names. A keeper knows nothing of what it holds, and
 may lose any of it at any time. So readers trust only the checksums in the copy's manifest, which is in the store.
 
-    keeper    what one keeper holds and when it lets go, and the room that a machine's keepers share
+    keeper    what one keeper holds and when it lets go
+    room      the memory that a machine's keepers share
     code      cuts a rank into shards with a Reed-Solomon code, and rebuilds it
     serving   the agent's end of the connections
     client    a worker's end

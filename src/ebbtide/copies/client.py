@@ -16,7 +16,8 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
-from ebbtide.copies.keeper import Get, KeeperError, Put
+from ebbtide.copies.keeper import Get, Put
+from ebbtide.copies.room import KeeperError
 from ebbtide.snapshot.image import Numbers
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.network import Network

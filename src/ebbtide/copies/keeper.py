@@ -4,10 +4,9 @@ A page is named by the hash of its contents, and lies in a *slot* of the keeper'
 since the last copy, or that ranks have in common, take one slot and are sent once.
 """
 
-import math
 import mmap
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
@@ -15,11 +14,10 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.copies.room import KeeperError, Room
 from ebbtide.snapshot.image import HASH, PAGE_BYTES, Numbers, hash_pages
 from ebbtide.store.images import first_equal, runs_of
 
-ROOM_SHARE = 0.6  # of a machine's memory, which its keepers may take while copies are being replaced
-AMPLE_SHARE = 1 / 3  # up to this share, the memory of a replaced copy is kept for the next, since fresh pages cost time
 CHECK_EVERY = 61  # each copy checks one in this many of the pages that it may build on, and the next checks others
 PARITY_MARK = np.uint64(0xFFFF)  # set in the second half of a name that is not its page's hash
 ZEROS = hash_pages(memoryview(bytes(PAGE_BYTES)), np.arange(1))[0]  # the name of a page of zeros
@@ -29,10 +27,6 @@ _NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
 Hashes = NDArray[np.void]
-
-
-class KeeperError(Exception):
-    """A keeper cannot take or give a rank."""
 
 
 class Put(Struct, frozen=True, array_like=True, tag=True):
@@ -59,34 +53,12 @@ class Arrival:
 
     lacking: Numbers  # those of the rank's pages that must be sent, in order
     slots: Numbers  # where they go
+    fresh: Numbers  # those of the slots that have no memory yet
 
 
 def ranges_of(pages: memoryview, numbers: Numbers) -> list[memoryview]:
     """These pages in this order, in as few pieces as may be."""
     return [pages[first * PAGE_BYTES : end * PAGE_BYTES] for first, end in runs_of(numbers)]
-
-
-class Room:
-    """The memory that all the keepers of a machine may take together."""
-
-    def __init__(
-        self, most_bytes: int, ample_bytes: float = math.inf, available: Callable[[], float] = lambda: math.inf
-    ) -> None:
-        """`available` gives the bytes that the kernel could free. Those of keepers are among them."""
-        self.most_bytes, self.ample_bytes, self.used_bytes = most_bytes, ample_bytes, 0
-        self._available, self._lock = available, threading.Lock()
-
-    def take(self, more_bytes: int) -> None:
-        with self._lock:
-            if more_bytes and self.used_bytes + more_bytes > self.most_bytes:
-                raise KeeperError(f"its room for copies, {self.most_bytes >> 20} MiB, is full")
-            if self.used_bytes + more_bytes > self._available():
-                raise KeeperError("its programs leave too little memory for copies")
-            self.used_bytes += more_bytes
-
-    def give_back(self, size: int) -> None:
-        with self._lock:
-            self.used_bytes -= size
 
 
 class _Index:
@@ -106,7 +78,7 @@ class Keeper:
     """Holds ranks of two copies at most: the recorded one, and the newest."""
 
     def __init__(self, room: Room) -> None:
-        self._room, self._lock = room, threading.Lock()
+        self.room, self._lock = room, threading.Lock()
         most_slots = room.most_bytes // PAGE_BYTES + 1
         self._memory = mmap.mmap(-1, most_slots * PAGE_BYTES, mmap.MAP_PRIVATE)
         self.pages, self._hashes = memoryview(self._memory), np.zeros(most_slots, HASH)
@@ -154,7 +126,7 @@ class Keeper:
     def follow(self, recorded: Stamp) -> None:
         """The controller has recorded this copy, so no rollback will need an older one."""
         with self._lock:
-            self.is_short = self._room.used_bytes > self._room.ample_bytes
+            self.is_short = self.room.is_short
             if recorded >= self._newest and not self._arriving:  # or else the next copy drops them
                 self._keep_only(recorded)
                 if self.is_short:
@@ -219,16 +191,20 @@ class Keeper:
             wanted = _halves(hashes.take(lacking))
             slots[lacking] = index.candidates(wanted[:, 0])
             lacking = lacking[(_halves(self._hashes.take(slots[lacking])) != wanted).any(axis=1)]
-        slots[lacking] = new = self._take_slots(len(lacking))
+        new, fresh = self._take_slots(len(lacking))
+        slots[lacking] = new
         self._hashes[new] = hashes.take(lacking)
-        return slots[firsts], Arrival(lacking, new)
+        return slots[firsts], Arrival(lacking, new, fresh)
 
-    def _take_slots(self, count: int) -> Numbers:
-        reused, end = self._free[:count], len(self._has_memory)
-        self._room.take((count - int(self._has_memory[reused].sum())) * PAGE_BYTES)
-        self._free, self._has_memory = self._free[count:], np.r_[self._has_memory, np.ones(count - len(reused), bool)]
-        self._has_memory[reused] = True
-        return np.concatenate([np.sort(reused), np.arange(end, len(self._has_memory))])
+    def _take_slots(self, count: int) -> tuple[Numbers, Numbers]:
+        """Also returns those that are fresh."""
+        reused, end = np.sort(self._free[:count]), len(self._has_memory)
+        added = np.arange(end, end + count - len(reused))
+        fresh = np.concatenate([reused[~self._has_memory[reused]], added])
+        self.room.take(len(fresh) * PAGE_BYTES)
+        self._free, self._has_memory = self._free[count:], np.pad(self._has_memory, (0, len(added)))
+        self._has_memory[fresh] = True
+        return np.concatenate([reused, added]), fresh
 
     def _give_back(self, slots: Numbers, shortest: int = _PAGES_AT_ONCE) -> None:
         """Short runs keep their memory, since freeing them would split huge pages for little."""
@@ -236,7 +212,7 @@ class Keeper:
             if end - first >= shortest:
                 self._advise(mmap.MADV_DONTNEED, first, end)
                 self._has_memory[first:end] = False
-                self._room.give_back((end - first) * PAGE_BYTES)
+                self.room.give_back((end - first) * PAGE_BYTES)
         self._set_free(self._free)
 
     def _advise(self, advice: int, first: int, end: int) -> None:

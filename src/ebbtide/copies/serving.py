@@ -7,21 +7,13 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+import numpy as np
 import psutil
 
 from ebbtide.copies.client import END, STALL_S, Reply, target_name
-from ebbtide.copies.keeper import (
-    AMPLE_SHARE,
-    ROOM_SHARE,
-    Arrival,
-    Get,
-    Keeper,
-    KeeperError,
-    Put,
-    Room,
-    Stamp,
-    ranges_of,
-)
+from ebbtide.copies.keeper import Arrival, Get, Keeper, Put, Stamp, ranges_of
+from ebbtide.copies.room import AMPLE_SHARE, ROOM_SHARE, KeeperError, Room
+from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.pages import read_buffer
 from ebbtide.transport.bulk import StreamListener
 from ebbtide.transport.identity import Identity
@@ -29,6 +21,7 @@ from ebbtide.transport.network import Network
 from ebbtide.transport.stream import Stream, framed
 
 _PAGES_A_READ = 4096
+_TIMED_PAGES = 2048  # of an arrival's fresh ones, if it has so many
 _LONGEST_READ_S = STALL_S / 4  # the worker hears nothing meanwhile
 _decode_request = msgspec.msgpack.Decoder(Put | Get).decode
 
@@ -88,6 +81,7 @@ def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> Non
             stream.write(pages)
             return
         with keeper.receiving(request) as arrival:
+            _time_fresh_pages(keeper, arrival)
             count = _read_from_worker(pid_of(request.task), request.pages_at, arrival, keeper.pages)
             reply(Reply(), arrival.lacking[count:].data)
             for gap in *ranges_of(keeper.pages, arrival.slots[count:]), memoryview(bytearray(END)):
@@ -95,6 +89,13 @@ def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> Non
         reply(Reply(cpu_s=time.thread_time() - began_s, is_short=keeper.is_short))
     except (KeeperError, msgspec.DecodeError) as error:
         reply(Reply(str(error)))
+
+
+def _time_fresh_pages(keeper: Keeper, arrival: Arrival) -> None:
+    if len(arrival.fresh) >= _TIMED_PAGES:
+        began_s = time.thread_time()
+        np.frombuffer(keeper.pages, np.uint8)[arrival.fresh[:_TIMED_PAGES] * PAGE_BYTES] = 0
+        keeper.room.note_fresh(_TIMED_PAGES * PAGE_BYTES, time.thread_time() - began_s)
 
 
 def _read_from_worker(pid: int, address: int, arrival: Arrival, pages: memoryview) -> int:
