@@ -12,6 +12,7 @@ import pytest
 
 from ebbtide.cloud.simulated.messages import KillMachine
 from ebbtide.lab.audit import audit
+from ebbtide.runtime.coordinator.copies import FEWEST_CODED
 from tests.audit.conftest import Forgery
 from tests.campaign.clients import JobPlan
 from tests.campaign.jobs import Diary
@@ -152,6 +153,28 @@ def test_a_job_on_one_machine_outlives_it_and_then_the_loss_of_every_copy(start_
     for fault in history.all("cloud", "fault"):
         fault["machine"] = "another"
     assert "with no fault to explain it" in " ".join(audit(history.write()).complaints)
+
+
+def test_a_coded_copy_outlasts_two_machines_killed_amid_the_next_and_two_amid_its_rebuild(start_scenario, tmp_path):
+    sizes = {"min_workers": FEWEST_CODED, "max_workers": FEWEST_CODED}
+    plan = JobPlan(Diary, {"blocks": FEWEST_CODED, "iterations": ITERATIONS}, FEWEST_CODED, "fixed", "diary", sizes)
+    cloud = {"boot_s": [1, 3], "slots_per_machine": 1, "quota": 2 * FEWEST_CODED}
+    scenario = start_scenario(plan=plan, **POOL | {"cloud": cloud})
+    await_unsaved_copy(scenario)
+    copy = eventually(lambda: (last := scenario.recorded("controller", "copy")[-1])["spares"] == 4 and last, 90)
+
+    def kill_after(event, machines):
+        """Returns the job's status from just before."""
+        seen = len(scenario.recorded("worker", event))
+        status = eventually(lambda: len(scenario.recorded("worker", event)) > seen and scenario.status, 90)
+        assert all(scenario.injector.strike(KillMachine(machine)) for machine in machines)
+        return status
+
+    kill_after("copied", copy["holders"][:2])
+    await_new_attempt(scenario, kill_after("restoring", copy["holders"][2:4]))
+    attempts = scenario.recorded("controller", "term")
+    assert all(one["restore_copy"]["ref"]["iteration"] >= copy["iteration"] for one in attempts)
+    assert_diary_is_right(scenario, tmp_path, rollbacks=scenario.status.rollbacks)  # two kills may count as one
 
 
 def test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained(start_scenario, tmp_path):
