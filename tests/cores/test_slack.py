@@ -55,7 +55,7 @@ def test_far_from_it_only_the_ratio_counts():
 
 
 def test_every_job_keeps_some_weight():
-    assert weights([0, 1e6]) == [1, 1 / 64]
+    assert weights([0, 1e6]) == [1, 1 / 32]
 
 
 def test_a_job_that_stays_late_leaves_a_quarter_to_one_that_has_no_slack_left():

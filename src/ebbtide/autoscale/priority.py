@@ -10,8 +10,9 @@ from collections.abc import Sequence
 HOPELESS_S = 120.0  # policy seconds. A job is most urgent when it is this far behind
 # Near a slack of 0, each `HALVING_S` more halves a job's weight. Far beyond `PLENTY_S`, a share of the slack does.
 HALVING_S, PLENTY_S = 1.0, 4.0
-MOST_HALVINGS = 6  # below the neediest job, so that every job gets on
+MOST_HALVINGS = 5  # below the neediest job, so that every job gets on
 MOST_HALVINGS_WITHOUT_SLACK = 2  # so that a job which stays late cannot make the others as late
+IDLE_BELOW = 0.25  # a job that weighs less than this runs in the time that the others leave
 
 
 def counted_slack_s(slack_s: float) -> float:

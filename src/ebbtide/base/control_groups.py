@@ -73,6 +73,17 @@ def weigh(group: Path, weight: float) -> None:
     (group / file).write_text(str(round(amount)))
 
 
+def set_idle(group: Path, is_idle: bool) -> bool:
+    """A CPU that runs only idle groups counts as free, so any other thread that wakes is sent there, and goes first.
+
+    An idle group weighs 0.3, and cannot be weighed. Returns whether it now is one, which needs Linux 5.15.
+    """
+    with suppress(FileNotFoundError, PermissionError):  # which of the two depends on the version of cgroup
+        (group / "cpu.idle").write_text(str(int(is_idle)))
+        return is_idle
+    return False
+
+
 def members(group: Path) -> set[int]:
     """The ids of its threads."""
     with suppress(OSError):  # the group has been removed
