@@ -12,6 +12,7 @@ from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.model.performance import PerformanceModel, Usage
+from ebbtide.partition.assignment import even_layout
 
 BOOT_S = 90.0
 # Ranks that cost nothing to start, save or move, beyond their state.
@@ -40,7 +41,7 @@ class Solver:
     has_neighbours: bool = False
     overhead_s: Callable[[int], float] = lambda size: 0.002
     messages_s: float = 0.0  # of the overhead, what an ideal MPI would spend too
-    computes: bool = False  # its workers time the probe, which a slow machine slows as much as their blocks
+    computes: bool = False  # or else it sleeps, as in a replay
     core_wait_s: Callable[[int], float] = lambda iteration: 0.0
     block_bytes: int = 4096
     per_machine: int = 8
@@ -67,7 +68,7 @@ class Solver:
     def size(self):
         return len(self.workers)
 
-    def step(self, extra_s=0.0, disturbed=False, spoil=None, cold=False):
+    def step(self, extra_s=0.0, disturbed=False, spoil=None):
         shape = self.shape(self.iteration) if self.shape else np.ones(self.blocks)
         timings = np.zeros((2, self.blocks))
         level = self.work_s(self.iteration) * self.random.lognormal(0, self.jitter)
@@ -78,20 +79,22 @@ class Solver:
         timings[0] *= self.contention(self.size) * self.bus(self.size)
         if self.slow:
             timings *= [self.slow.get(self.workers[task], 1.0) for task in self.owners.tolist()]
-        if self.computes:
-            slowness = {task: self.slow.get(name, 1.0) for task, name in self.workers.items()}
-            probes_s = {task: (1e-4 * slow, 4e-5 * slow * self.bus(self.size)) for task, slow in slowness.items()}
-            self.model.probed(probes_s, self.per_machine, self.has_neighbours)
+        slowness = {task: self.slow.get(name, 1.0) for task, name in self.workers.items()}
+        probes_s = {task: (1e-4 * slow, 4e-5 * slow * self.bus(self.size)) for task, slow in slowness.items()}
+        self.model.probed(probes_s, self.per_machine * self.computes, self.has_neighbours)
         if spoil:
             spoil(timings)
         busiest_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0]
         self.last_s = busiest_s + self.overhead_s(self.size) + extra_s
         usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
-        computing_s = timings.max(axis=1).sum() if self.blocks == self.limits.workers else busiest_s
+        # Blocks that would share a core share a clock, as far as they are on one machine.
+        hosts = np.unique([self.workers[task] for task in self.owners.tolist()], return_inverse=True)[1]
+        clocks = even_layout(self.blocks, self.limits.workers) * (hosts.max() + 1) + hosts
+        computing_s = np.bincount(clocks, timings[0]).max() + timings[1, 0]
         clock_s = computing_s + min(self.messages_s, self.overhead_s(self.size))
         self.last_s = float(self.last_s + usage.core_wait_s)
         timings = timings.astype(np.float32)
-        self.model.observe(self.last_s, timings, disturbed, clock_s, cold, usage)
+        self.model.observe(self.last_s, timings, disturbed, clock_s, usage)
         self.iteration += 1
         self.now += self.last_s
         self.worker_s += self.last_s * self.size

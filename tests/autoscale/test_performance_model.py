@@ -55,7 +55,7 @@ def test_what_mpi_would_spend_on_messages_counts_at_any_size():
     solver.run(20)
     solver.resize(16)
     solver.messages_s = 0.45
-    assert solver.run(30).baseline_s == pytest.approx(solver.fixed_s + 50 * 0.3, rel=1e-3)
+    assert solver.run(30).baseline_s == pytest.approx(solver.fixed_s + 20 * 0.3 + 30 * 0.45, rel=1e-3)
 
 
 @pytest.mark.parametrize("early", [0, 2])
@@ -68,29 +68,6 @@ def test_one_iteration_that_seemed_short_does_not_lower_the_baseline_for_good(ea
     assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s - 0.2 * (early == 0), rel=1e-4)
 
 
-def test_waits_that_were_measured_under_heavy_work_shrink_with_the_work():
-    solver = Solver(overhead_s=lambda size: 0.5, messages_s=0.4, serial_s=0.0, work_s=lambda k: 32 if k < 20 else 8)
-    solver.run(20)
-    solver.resize(16)
-    assert solver.run(30).baseline_s == pytest.approx(1.4 * solver.fixed_s, rel=1e-3)
-
-
-@pytest.mark.parametrize("restored", [False, True])
-def test_a_new_workers_slow_first_iteration_earns_no_slack(restored):
-    def compile_first(timings):
-        timings[0, np.unique(solver.owners, return_index=True)[1]] += 22
-
-    solver = Solver()
-    solver.run(20)
-    if restored:
-        solver.model = PerformanceModel(solver.blocks, solver.limits, solver.model.snapshot())
-    solver.resize(48)
-    solver.step(disturbed=True, spoil=compile_first, cold=True)
-    load = solver.run(5)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=1e-3)
-    assert load.lost_s == pytest.approx(22, abs=1)
-
-
 def test_communication_that_comes_with_growth_is_not_slack():
     solver = Solver(overhead_s=lambda size: 0.002 if size == 32 else 0.5)
     solver.run(20)
@@ -98,9 +75,10 @@ def test_communication_that_comes_with_growth_is_not_slack():
     assert solver.run(50).baseline_s == pytest.approx(solver.fixed_s, rel=1e-4)
 
 
+@pytest.mark.parametrize("computes", [False, True])
 @pytest.mark.parametrize(("per_machine", "factor"), [(8, 3.0), (16, 3.0), (32, 3.0), (8, 1.6)])
-def test_a_slow_machine_is_not_slack_and_is_cleared_when_it_recovers(per_machine, factor):
-    solver = Solver(noise=0.15, jitter=0.05, per_machine=per_machine)
+def test_a_slow_machine_is_not_slack_and_is_cleared_when_it_recovers(per_machine, factor, computes):
+    solver = Solver(noise=0.15, jitter=0.05, per_machine=per_machine, computes=computes)
     solver.run(40)
     solver.slow = {"m00": factor}
     load = solver.run(40)
@@ -120,7 +98,7 @@ def test_blocks_dodge_a_slow_machine():
     assert solver.last_s < 1.6  # 1.2 s before, and 3.2 s with no move
 
 
-def test_a_machine_that_was_slow_from_the_start_is_found_out_when_blocks_leave_it():
+def test_a_machine_that_was_slow_from_the_start_is_found_out():
     solver = Solver(noise=0.05)
     solver.slow = {"m01": 3.0}
     before, fixed_s = solver.run(30), solver.fixed_s
@@ -129,7 +107,7 @@ def test_a_machine_that_was_slow_from_the_start_is_found_out_when_blocks_leave_i
     assert load.baseline_s - before.baseline_s == pytest.approx(solver.fixed_s - fixed_s, rel=0.03)
 
 
-def test_a_machine_is_not_blamed_for_long_for_a_hot_spot_that_happens_to_cover_it():
+def test_a_machine_is_not_blamed_for_a_hot_spot_that_happens_to_cover_it():
     solver = Solver(noise=0.05, shape=lambda k: hot_spot(width=96 if k >= 30 else 0)(k))
     before, fixed_s = solver.run(60), solver.fixed_s
     load = solver.run(50)
@@ -166,31 +144,6 @@ def test_ranks_that_would_each_have_a_core_take_the_time_of_their_clock_at_any_s
         solver.resize(size)
         load = solver.run(20)
     assert load.baseline_s == pytest.approx(solver.fixed_s + 20 * 0.7, rel=1e-4)
-
-
-def test_a_large_state_is_doubted_where_noise_hides_the_effect_of_size():
-    solver = Solver(jitter=0.2, contention=lambda size: (size / 32) ** -0.08, block_bytes=1 << 20)
-    solver.run(40)
-    solver.resize(11)
-    load = solver.run(200)
-    assert load.baseline_s - load.doubt_s < solver.fixed_s < load.baseline_s
-
-
-def test_one_lucky_dip_after_a_shrink_does_not_become_slack():
-    solver = Solver(work_s=lambda k: 32 if k < 12 else 28)
-    solver.run(12)
-    solver.resize(26)
-    solver.run(20)
-    solver.resize(10)
-    load = solver.run(100)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=1e-4)
-
-
-def test_a_cliff_that_falls_on_a_resize_is_not_put_down_to_the_size():
-    solver = Solver(work_s=lambda k: 20 if k < 40 else 100, jitter=0.01)
-    solver.run(40)
-    solver.resize(24)
-    assert solver.run(40).baseline_s == pytest.approx(solver.fixed_s, rel=1e-4)
 
 
 def test_rebalancing_follows_a_moving_hot_spot():

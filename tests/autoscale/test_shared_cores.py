@@ -1,12 +1,13 @@
 """A job that shares its machines' cores with other jobs."""
 
+from statistics import fmean
+
 import numpy as np
 import pytest
 from msgspec.structs import asdict
 
 from ebbtide.job.spec import Limits
 from ebbtide.model.performance import PerformanceModel
-from ebbtide.model.speeds import WANDER
 from tests.autoscale.rig import Solver, tasks
 from tests.autoscale.test_real_cores import baseline_over_truth
 
@@ -23,14 +24,7 @@ def test_waiting_for_a_core_changes_nothing_but_the_wall_time(work_s):
 def test_what_the_job_takes_of_its_machines_is_reported():
     load = Solver().run(10)
     assert (load.used_s, load.turn_s) == pytest.approx((322, 32.2 / 64))
-    assert (load.serial_machine, load.sent_bytes, load.worker_bytes) == ("m00", 1000, 1 << 26)
-
-
-@pytest.mark.parametrize(
-    ("block_bytes", "computes", "bound"), [(1 << 20, True, False), (32 << 20, False, False), (32 << 20, True, True)]
-)
-def test_a_job_is_memory_bound_if_it_goes_through_a_large_state_quickly(block_bytes, computes, bound):
-    assert Solver(block_bytes=block_bytes, computes=computes).run(10).memory_bound == bound
+    assert (load.sent_bytes, load.worker_bytes) == (1000, 1 << 26)
 
 
 def spread(fixed=8, **settings):
@@ -41,20 +35,27 @@ def spread(fixed=8, **settings):
 
 
 SLOWNESS = {"m00": 0.8, "m01": 1 / 1.1, "m02": 1.1, "m03": 1.25}
+MEAN_SLOWNESS = fmean(SLOWNESS.values())
 
 
-def test_a_spread_job_is_held_to_its_median_machine_and_deals_its_blocks_by_speed():
+def test_a_spread_job_is_held_to_the_mean_of_its_machines_and_deals_its_blocks_by_speed():
     solver = spread(noise=0.03)
     solver.slow = SLOWNESS
     load = solver.run(100)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=0.01)
-    assert load.doubt_s < 0.01 * load.baseline_s
+    assert load.baseline_s == pytest.approx(MEAN_SLOWNESS * solver.fixed_s, rel=0.002)
+    assert load.doubt_s < 0.03 * load.baseline_s
     assert solver.last_s < 0.58  # 0.5 s if blocks could be divided, and 0.63 s with equal shares
 
 
-@pytest.mark.parametrize(("fixed", "slowness"), [(16, 1.25**0.5), (32, 1.25)])
-def test_a_fixed_size_run_on_several_machines_would_wait_for_the_slowest_of_them(fixed, slowness):
-    solver = spread(fixed)
+@pytest.mark.parametrize(
+    ("machine_cores", "blocks", "slowness"),
+    [(4, 16, 1.25), (8, 16, (1.25 * MEAN_SLOWNESS) ** 0.5), (4, 48, MEAN_SLOWNESS)],
+)
+def test_a_fixed_size_run_on_several_machines_waits_for_the_slowest_unless_it_has_spare_ranks(
+    machine_cores, blocks, slowness
+):
+    solver = Solver(blocks, Limits(16, 1, 16), lambda _: 8.0, serial_s=0.0, computes=True, per_machine=machine_cores)
+    solver.move_to(tasks(16, 4))
     solver.slow = SLOWNESS
     assert solver.run(100).baseline_s == pytest.approx(slowness * solver.fixed_s, rel=0.01)
 
@@ -85,11 +86,11 @@ def test_a_hot_spot_on_one_machine_is_still_work():
     assert solver.run(100).baseline_s == pytest.approx(solver.fixed_s, rel=0.001)
 
 
-def test_neighbours_that_slow_every_machine_earn_no_more_than_machines_wander():
+def test_a_sudden_slowing_of_every_machine_earns_no_slack():
     solver = spread(noise=0.03)
     solver.run(20)
     solver.slow = dict.fromkeys(SLOWNESS, 1.6)
-    assert baseline_over_truth(solver) == pytest.approx(WANDER, rel=0.02)
+    assert baseline_over_truth(solver) == pytest.approx(1, rel=0.02)
 
 
 def started(**settings):
@@ -99,29 +100,36 @@ def started(**settings):
     return solver
 
 
-def test_neighbours_that_were_on_a_machine_before_the_job_earn_no_slack():
-    solver = started()
-    solver.slow = {f"full{number}": 1.11 for number in range(4)}
-    solver.move_to({task: f"full{task // 4}" for task in range(16)})
-    load = solver.run(100)
-    assert load.baseline_s == pytest.approx(solver.fixed_s, rel=0.01)
-    assert load.baseline_s - load.doubt_s < solver.fixed_s
+@pytest.mark.parametrize("moves", [False, True])
+def test_neighbours_that_take_the_memory_bus_earn_a_job_that_streams_no_slack(moves):
+    solver = started(block_bytes=128 << 20, has_neighbours=True)
+    solver.bus = lambda _: 1.4
+    if moves:
+        solver.move_to({task: f"full{task // 4}" for task in range(16)})
+    assert baseline_over_truth(solver) == pytest.approx(1, abs=0.045)
+    assert (load := solver.model.load()).baseline_s - load.doubt_s < solver.fixed_s
 
 
-@pytest.mark.parametrize(
-    ("has_neighbours", "slowness", "believed"), [(False, 1.08, 1.08), (False, 1.6, 1.6), (True, 1.08, 1)]
-)
-def test_a_machine_wanders_as_it_would_under_mpiexec_only_while_it_has_no_other_job(has_neighbours, slowness, believed):
+def test_a_job_that_begins_to_stream_does_not_blame_its_neighbours_for_the_bus():
+    solver = started(has_neighbours=True)
+    solver.model.describe({}, dict.fromkeys(range(96), 128 << 20))
+    solver.bus, solver.contention = lambda _: 1.4, lambda _: 1 / 1.4
+    assert baseline_over_truth(solver) == pytest.approx(1, abs=0.01)
+
+
+@pytest.mark.parametrize("has_neighbours", [False, True])
+@pytest.mark.parametrize("slowness", [0.8, 1.08, 1.3])
+def test_a_machine_wanders_as_it_would_under_mpiexec(has_neighbours, slowness):
     solver = started()
     solver.slow, solver.has_neighbours = {"m00": slowness}, has_neighbours
-    assert baseline_over_truth(solver) == pytest.approx(believed, rel=0.005)
+    assert baseline_over_truth(solver) == pytest.approx(slowness, rel=0.005)
 
 
 def test_a_job_that_began_on_a_fast_machine_is_not_held_to_it():
     solver = started()
     solver.slow = {f"usual{number}": 1.5 for number in range(4)}
     solver.move_to({task: f"usual{task // 4}" for task in range(16)})
-    assert baseline_over_truth(solver) == pytest.approx(1.5 / 1.14, rel=0.01)
+    assert baseline_over_truth(solver) == pytest.approx(1.5, rel=0.01)
 
 
 def test_a_busy_memory_bus_takes_little_from_a_job_that_stays_in_its_cache():
@@ -134,17 +142,6 @@ def test_neighbours_do_not_shorten_the_time_that_a_job_sleeps():
     solver = started(has_neighbours=True, overhead_s=lambda _: 1000.0, messages_s=1000.0)
     solver.slow = {"m00": 2.0}
     assert solver.run(80).baseline_s == pytest.approx(100 * 1001, rel=0.01)
-
-
-@pytest.mark.parametrize(("core_noise", "block_noise"), [(0.15, 0.02), (0.0, 0.2)])
-def test_widening_does_not_hide_the_slowest_core_that_a_fixed_size_run_would_wait_for(core_noise, block_noise):
-    solver, random = spread(noise=block_noise), np.random.default_rng(1)
-    solver.model.configure(solver.limits, rebalances=False)
-    for _ in range(400):
-        slowness = random.lognormal(0, core_noise, 16)
-        solver.step(spoil=lambda timings, by=slowness: np.multiply(timings, by[solver.owners], out=timings))
-    slowest = random.lognormal(0, core_noise, (1000, 8)).max(axis=1).mean()
-    assert solver.model.load().baseline_s == pytest.approx(slowest * solver.fixed_s, rel=0.02)
 
 
 @pytest.mark.parametrize(
@@ -174,24 +171,35 @@ def test_one_machine_that_slows_down_earns_no_slack():
     assert load.slow_machines == ["m01"]
 
 
-def test_a_slowdown_that_both_the_probe_and_the_serial_phase_show_is_taken_out_once():
+def test_a_slowdown_of_the_jobs_only_machine_is_taken_out_of_its_serial_phase_too():
     solver = Solver(96, Limits(8, 1, 96), lambda _: 8.0, computes=True)
     solver.run(20)
     solver.slow = {"m00": 2.0}
     assert solver.run(200).baseline_s == pytest.approx(solver.fixed_s, rel=0.01)
 
 
-def test_speeds_are_forgotten_once_the_blocks_sleep():
+def test_real_speeds_are_forgotten_once_the_blocks_sleep():
     solver = spread()
-    solver.model.probed({task: (SLOWNESS[name],) * 2 for task, name in solver.workers.items()}, 8, False)
-    solver.model.slept()
+    for _ in range(10):
+        solver.model.probed({task: (1e-6 * SLOWNESS[name],) * 2 for task, name in solver.workers.items()}, 8, False)
     solver.computes = False
-    assert solver.run(30).baseline_s == pytest.approx(solver.fixed_s, rel=1e-4)
+    load = solver.run(30)
+    assert (load.baseline_s, load.probes_s) == (pytest.approx(solver.fixed_s, rel=1e-4), {})
 
 
-def test_a_memory_bound_job_that_is_spread_is_not_doubted_for_its_width():
-    load = spread(noise=0.03, jitter=0.05, block_bytes=32 << 20).run(100)
-    assert load.memory_bound and load.doubt_s < 0.01 * load.baseline_s
+@pytest.mark.parametrize(
+    ("job", "doubt"),
+    [
+        ({}, 0.003),
+        ({"has_neighbours": True}, 0.02),
+        ({"blocks": 24}, 0.019),
+        ({"blocks": 24, "work_s": lambda _: 0.08}, 0.108),
+    ],
+)
+def test_the_doubt_is_for_neighbours_and_for_taking_turns_and_not_for_uneven_work(job, doubt):
+    settings = {"blocks": 8, "work_s": lambda _: 8.0, "serial_s": 0.0, "computes": True} | job
+    load = Solver(limits=Limits(8, 1, 8), noise=0.3 * (not job), **settings).run(100)
+    assert load.doubt_s / load.baseline_s == pytest.approx(doubt, rel=0.05)
 
 
 def test_a_job_asks_for_its_fixed_size_only_at_its_start():

@@ -63,7 +63,7 @@ def test_among_machines_that_differ_the_luck_of_the_first_does_not_set_the_basel
     solver.run(20)
     solver.has_neighbours = True
     solver.move_to({task: f"full{task % 5}" for task in range(15)})
-    assert baseline_over_truth(solver) == pytest.approx(1, abs=0.02)
+    assert baseline_over_truth(solver) == pytest.approx(1.05 * np.mean(1.2 ** np.arange(-2, 3)), abs=0.01)
 
 
 @pytest.mark.parametrize("wrong_by", [0.1, 10.0])

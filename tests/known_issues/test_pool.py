@@ -2,13 +2,14 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
-from tests.autoscale.test_real_cores import baseline_over_truth, with_growing_work
+from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
 
@@ -28,9 +29,12 @@ def test_the_baseline_is_the_time_of_the_mpi_program_with_one_large_block_a_rank
     assert solver.run(50).baseline_s == pytest.approx(solver.fixed_s, rel=0.03)
 
 
-@pytest.mark.xfail(reason="until a block moves, heavier work on one machine looks like a busy memory bus", strict=True)
-def test_the_baseline_of_a_memory_bound_job_that_never_moves_follows_work_that_grows_on_one_machine():
-    assert baseline_over_truth(with_growing_work(block_bytes=32 << 20)) == pytest.approx(1, abs=0.03)
+@pytest.mark.xfail(reason="a neighbour that slows the blocks and not the probe looks like heavier work", strict=True)
+def test_a_busy_cache_that_the_probe_misses_is_not_taken_for_work():
+    solver = never_moved(block_bytes=32 << 20)
+    for iteration in range(200):
+        solver.step(spoil=lambda timings, k=iteration: np.multiply(timings, heavier_on_one_machine(k), out=timings))
+    assert solver.model.load().baseline_s < solver.fixed_s * 1.03
 
 
 @pytest.mark.xfail(reason="more workers do not make up for the time that messages cost", strict=True)

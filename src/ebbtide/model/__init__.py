@@ -10,5 +10,5 @@ Terms that the modules share:
     sample           an iteration that no handoff, checkpoint or stall disturbed, or the mean of several short ones
     weight           a block's cost, relative to the mean block's
     share            the part of an iteration's parallel work that falls on the busiest worker
-    slowness         a factor on all of a machine's times; 1 for a healthy machine
+    slowness         a factor on all of a machine's times; 1 for the mean of the job's healthy machines
 """

@@ -19,6 +19,20 @@ def ranks(owners: NDArray[np.int32], tasks: list[int]) -> NDArray[np.int32]:
     return np.where(wanted[nearest] == owners, nearest, -1).astype(np.int32)
 
 
+class Groups:
+    """A division of the blocks, in which those that have the same number are one group."""
+
+    def __init__(self, numbers: NDArray[np.integer]) -> None:
+        self._in_order = np.argsort(numbers, kind="stable")
+        self._starts = np.unique(numbers[self._in_order], return_index=True)[1]
+
+    def busiest(self, timings: NDArray[np.float32]) -> NDArray[np.float32]:
+        """The slowest group's time in each phase."""
+        by_group = np.add.reduceat(timings.take(self._in_order, axis=1), self._starts, axis=1)
+        slowest: NDArray[np.float32] = np.maximum.reduce(by_group, axis=1)
+        return slowest
+
+
 class PartitionMap:
     """Which task owns each block. A task that owns nothing, as in the middle of a handoff, is left out.
 
@@ -36,17 +50,4 @@ class PartitionMap:
         numbers = {name: number for number, name in enumerate(self.names)}
         self.task_hosts = np.array([numbers[self.machines[task]] for task in self.tasks])
         self.hosts = self.task_hosts[self.ranks]
-        self._by_worker = np.argsort(self.ranks, kind="stable")
-        self._starts = np.searchsorted(self.ranks[self._by_worker], np.arange(self.size))
-
-    def busiest(self, timings: NDArray[np.float32]) -> NDArray[np.float32]:
-        """The slowest worker's time in each phase."""
-        by_worker = np.add.reduceat(timings.take(self._by_worker, axis=1), self._starts, axis=1)
-        slowest: NDArray[np.float32] = np.maximum.reduce(by_worker, axis=1)
-        return slowest
-
-    def changed_machine(self, before: "PartitionMap") -> NDArray[np.bool_]:
-        """Which blocks were on another machine under the earlier map."""
-        now = np.array([self.names.index(name) if name in self.names else -1 for name in before.names])
-        changed: NDArray[np.bool_] = now[before.hosts] != self.hosts
-        return changed
+        self.workers = Groups(self.ranks)

@@ -19,9 +19,8 @@ class Load(Struct, frozen=True):
 
     iterations: int = 0  # observed so far
     size: int = 0  # the workers that ran the newest one
-    machines: int = 0  # that they were on
     baseline_s: float = 0.0  # total: the baseline, which is what the job so far would have taken under `mpiexec`
-    doubt_s: float = 0.0  # how much of `baseline_s` may be error
+    doubt_s: float = 0.0  # by how much `baseline_s` may be too high
     reference_s: float | None = None  # the whole job's fixed-size time, if its owner has given that
     wall_s: float = 0.0  # total: what the iterations did take
     lost_s: float = 0.0  # total: the part of `wall_s` that is Ebbtide's overhead, pauses included
@@ -42,20 +41,13 @@ class Load(Struct, frozen=True):
     curve: Curve = Curve()  # empty until there is something to go by
     miss: float = 1.0  # measured shares over the curve's, lately
     pause_s: float = 0.0  # what a resize is expected to cost
-    start_s: float = 0.0  # what starting its workers took, beyond its own loading and setup
     state_bytes: int = 0
     overhead_bytes: int = 0  # the ranks' interpreters and libraries, which move with them but are not computed on
-    serial_machine: str = ""  # where the serial phases run
     turn_s: float = 0.0  # how long a worker computes between two waits for others, on average; 0 if not known
     sent_bytes: float = 0.0  # in an iteration, between workers
     worker_bytes: int = 0  # the memory that the largest worker takes; 0 if not known
-    probed_machine: str = ""  # that of its first block,
-    probe_s: float = 0.0  # and what a fixed computation takes there; 0 if not known
     probes_s: dict[str, float] = {}  # what a fixed computation takes on each of its machines, where that is known
-    memory_bound: bool = False  # its blocks stream through memory, so jobs like it slow each other
-    # The job needs its fixed size, with a whole core for each worker, so that the baseline can be measured without
-    # neighbours. True for a few samples at most.
-    calibrating: bool = False
+    calibrating: bool = False  # it has had too few samples for its kind to be judged
     slow_machines: list[str] = []  # those that the job would like to leave
 
     @property

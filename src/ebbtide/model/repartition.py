@@ -94,7 +94,9 @@ class Repartitioner:
         """Requests a review if the map has got worse, or if the last review was a while ago."""
         if not self.rebalances or self.shares:
             return
-        loads = np.bincount(layout.ranks, self._weights.mean) * self._state.slowness(layout.names)[layout.task_hosts]
+        loads = np.bincount(layout.ranks, self._weights.mean) * self._slowness(
+            [layout.machines[task] for task in layout.tasks]
+        )
         peak = float(loads.max()) * layout.size / len(layout.ranks)
         self._least_peak = min(self._least_peak, peak)
         if peak > self._least_peak * (1.02 + self._weights.noise / 10):
@@ -114,7 +116,7 @@ class Repartitioner:
             return None
         state, self._review_wanted = self._state, False
         machines = [layout.machines[task] for task in layout.tasks]
-        slowness = state.slowness(machines)
+        slowness = self._slowness(machines)
         slowest = self._slowest(layout.ranks, slowness)
         if slowest < best_share * slowness.min() * (1 + LEAST_GAIN):
             return None
@@ -137,7 +139,7 @@ class Repartitioner:
 
     def _assign(self, layout: PartitionMap | None, start: Owners, machines: list[str]) -> Owners:
         """The map nearest to `start`, or a fresh one if its fewer messages soon repay the larger move."""
-        slowness = self._state.slowness(machines)
+        slowness = self._slowness(machines)
         weights = padded(self._weights.denoised(), self._weights.noise, len(machines))
         near = partition(weights, slowness, start, self.neighbours)
         iteration_s, overhead_s = self._state.iteration_s.mean, self._state.overhead_s.mean
@@ -154,7 +156,7 @@ class Repartitioner:
 
         The overhead that was measured under `layout` is divided equally among its messages and its blocks.
         """
-        slowness, hosts = self._state.slowness(machines), _hosts(machines)
+        slowness, hosts = self._slowness(machines), _hosts(machines)
         work_s, overhead_s = self._state.work_s + TINY_S, self._state.overhead_s.mean
         message_s = overhead_s / (messages(layout.ranks, layout.task_hosts, self.neighbours) + len(old))
         old_s, new_s = (
@@ -162,6 +164,9 @@ class Repartitioner:
             for assigned in (old, new)
         )
         return old_s - new_s
+
+    def _slowness(self, machines: list[str]) -> Floats:
+        return self._state.speeds.slowness(machines)[0]
 
     def _slowest(self, assigned: Owners, slowness: Floats) -> float:
         """The busiest worker's expected part of the work."""

@@ -1,6 +1,7 @@
 """Chooses the iterations that the performance model learns from, and keeps moving averages of them."""
 
-import math
+from collections import deque
+from statistics import median
 
 import numpy as np
 from numpy.typing import NDArray
@@ -89,23 +90,26 @@ class SampleAverages:
         self.samples_at_size = 0
         self.core_wait_s = Average(4)
         self._state = state
-        self._last_fixed_share = self._last_overhead_s = 0.0
+        self._last_overhead_s = 0.0
+        self._turns: deque[int] = deque(maxlen=9)
+
+    @property
+    def turns(self) -> float:
+        """Of a typical iteration. A program's rounds differ widely, by where they cut its steps."""
+        return median(self._turns or [0])
 
     def resized(self) -> None:
         self.samples_at_size, self.share = 0, Average(24)
+        self._turns.clear()
         self._state.overhead_s.loosen()
 
-    def add(self, seen: Sample, predicted_share: float, core_wait_s: float) -> bool:
+    def add(self, seen: Sample, predicted_share: float, core_wait_s: float, turns: int) -> bool:
         """True if the busiest worker's share is far from its average. `predicted_share` is 0 if there is none yet."""
         state = self._state
         share, fixed_share = (seen.busiest_s + TINY_S) / seen.work_s, (seen.fixed_s + TINY_S) / seen.work_s
         surprised = self.share.surprised_by(share)
         self.share.add(share)
         state.fixed_share.follow(fixed_share)
-        if self._last_fixed_share:
-            change = abs(fixed_share - self._last_fixed_share) / state.fixed_share.mean
-            state.fixed_jitter.add(change * math.sqrt(math.pi) / 2)
-        self._last_fixed_share = fixed_share
         if predicted_share and state.weights.seen > WINDOW:
             state.miss.add(share / predicted_share)
 
@@ -118,5 +122,6 @@ class SampleAverages:
         state.iteration_s.add(seen.wall_s)
         state.serial_s.follow(seen.serial_s)
         self.core_wait_s.add(core_wait_s)
+        self._turns.append(turns)
         self.samples_at_size += 1
         return surprised

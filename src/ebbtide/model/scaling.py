@@ -6,7 +6,6 @@ blocks are noisy, so the slowest of many workers is slower than the mean.
 
 import functools
 import math
-from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
@@ -110,11 +109,6 @@ class Forecast:
             self._limits, self._unevenness, self._noise = limits, _unevenness(weights), weights.noise
             self._not_before = weights.seen + min(3 * weights.seen, 48)
             self.curve = Curve(self._sizes.astype("<u2").tobytes(), self._shares.astype("<f4").tobytes())
-
-    def scaled(self, factor: Callable[[int], float]) -> Curve:
-        """The curve, with each size's share multiplied by a factor."""
-        shares = self._shares * [factor(size) for size in self._sizes.tolist()]
-        return Curve(self.curve.sizes, shares.astype("<f4").tobytes())
 
     def share(self, size: int) -> float:
         """The predicted share at this size; 0 while there is no curve."""

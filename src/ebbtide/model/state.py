@@ -3,19 +3,15 @@
 Fields are stored by name, so one that has been renamed gives its stored name.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Self
 
 import msgspec
 import numpy as np
 from msgspec import Struct, field
-from numpy.typing import NDArray
 
 from ebbtide.model.baseline import Baseline
-from ebbtide.model.contention import Contention
 from ebbtide.model.core_losses import CoreLosses
-from ebbtide.model.slow_machines import SlowMachines
 from ebbtide.model.speeds import Speeds
 from ebbtide.model.weights import Weights
 
@@ -88,31 +84,41 @@ class Pauses:
         return self.seconds * (0.5 + 0.5 * min(blocks / max(self.blocks, 1.0), 4.0))
 
 
+class SizeEffect(Struct):
+    """A correction that earlier releases stored beside the baseline. It took a block's cost as a power of the size."""
+
+    exponents: tuple[float, float] = (0.0, 0.0)  # below and above the fixed size
+    counted_s: dict[int, float] = {}  # the baseline's parallel time, by the size that ran it
+
+    def added_s(self, fixed: int) -> float:
+        below, above = self.exponents
+        sizes = self.counted_s.items()
+        return sum(seconds * ((size / fixed) ** (below if size < fixed else -above) - 1) for size, seconds in sizes)
+
+
 class ModelState(Struct):
     """The part of a performance model that outlives its coordinator."""
 
     weights: Weights
     baseline: Baseline = field(default_factory=Baseline, name="shadow")
-    slow_machines: SlowMachines = field(default_factory=SlowMachines, name="machines")
     speeds: Speeds = field(default_factory=Speeds, name="probes")
-    contention: Contention = field(default_factory=Contention, name="size_effect")
+    size_effect: SizeEffect | None = None
     core_losses: CoreLosses = field(default_factory=CoreLosses)
     pauses: Pauses = field(default_factory=Pauses)
     wall_s: float = 0.0
     lost_s: float = 0.0  # the part of `wall_s` that an ideal MPI would not have spent on the same workers
     setup_s: float = 0.0  # the part of the baseline that lies outside the iterations
     start_s: float = 0.0  # what starting the job's workers took, beyond its own loading and setup
-    last_compute_s: float = 0.0  # the newest iteration's computing, at fixed size
     busy_s: float = 0.0  # this and the next three are the totals that `Load` describes
     used_s: float = 0.0
     core_wait_s: float = 0.0
     samples: int = 0
-    recent: list[tuple[float, float]] = field(default_factory=list)  # the last few iterations' work and serial time
+    recent: list[tuple[float, float]] = field(default_factory=list)  # the last two samples' work and serial time
     iteration_s: Average = field(default_factory=lambda: Average(4))
     serial_s: Average = field(default_factory=lambda: Average(24))
     overhead_s: Average = field(default_factory=lambda: Average(16))
+    messages_s: Average = field(default_factory=lambda: Average(16))  # beyond an iteration's computing, at fixed size
     fixed_share: Average = field(default_factory=lambda: Average(32))  # the share of the busiest fixed-size worker
-    fixed_jitter: Average = field(default_factory=lambda: Average(200))  # its relative change between samples
     miss: Average = field(default_factory=lambda: Average(96))  # the measured share over the predicted one
     stalled: set[int] = field(default_factory=set)  # blocks that have once taken far too long
     waits_s: tuple[float, float, float] = (0.0, 0.0, 0.0)  # only carried, for the next coordinator's watchdog
@@ -123,10 +129,13 @@ class ModelState(Struct):
         return cls(Weights(np.ones(blocks), np.zeros(blocks)))
 
     @classmethod
-    def decode(cls, saved: bytes, blocks: int) -> Self:
+    def decode(cls, saved: bytes, blocks: int, fixed_size: int) -> Self:
         state = msgspec.msgpack.decode(saved, type=cls, dec_hook=lambda _, raw: np.frombuffer(raw, "<f8").copy())
         if state.version != VERSION or len(state.weights.mean) != blocks:
             raise ValueError(f"the saved performance model is not of version {VERSION} with {blocks} blocks")
+        if state.size_effect:
+            state.baseline.parallel_s += state.size_effect.added_s(fixed_size)
+            state.size_effect = None
         return state
 
     @property
@@ -147,13 +156,12 @@ class ModelState(Struct):
         self.used_s += used_s
         self.core_wait_s += core_wait_s
 
-    def add_computing(self, compute_s: float, busy_s: float, lost_s: float) -> None:
-        self.last_compute_s = compute_s
+    def add_computing(self, busy_s: float, lost_s: float) -> None:
         self.busy_s += busy_s
         self.lost_s += lost_s
 
     def add_sample(self, work_s: float, serial_s: float) -> None:
-        self.recent = [*self.recent[-4:], (work_s, serial_s)]
+        self.recent = [*self.recent[-1:], (work_s, serial_s)]
         self.samples += 1
 
     def record_stall(self, block: int) -> bool:
@@ -161,11 +169,6 @@ class ModelState(Struct):
         is_first = block not in self.stalled
         self.stalled.add(block)
         return is_first
-
-    def slowness(self, names: Sequence[str]) -> NDArray[np.float64]:
-        """The slowness of these machines: what the speed probe shows, unless the blocks' timings have shown worse."""
-        probed, timed = self.speeds.relative(names) * self.speeds.slowdown, self.slow_machines.factors(names)
-        return np.where(timed > 1, np.maximum(timed, probed), probed)
 
     def encode(self) -> bytes:
         return msgspec.msgpack.encode(self, enc_hook=lambda array: array.astype("<f8").tobytes())

@@ -6,13 +6,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.model.layout import PartitionMap
-from ebbtide.model.speeds import middle_blocks, on_one_core_each
+from ebbtide.model.layout import Groups, PartitionMap
 from ebbtide.model.state import ModelState
-from ebbtide.partition.assignment import first_blocks
+from ebbtide.partition.assignment import even_layout, first_blocks
 
 TINY_S = 1e-9  # keeps ratios of times finite
-WORTH_LEAVING = 1.5  # the slowness at which a job asks to leave a machine
+SPARE = 2  # a job with this many blocks to a core can make up for a slow machine, which `mpiexec` would wait for
+STRETCH_UNITS = 3.0  # a program's rounds are joined until they have this many seconds of its fixed-size run
 DOMINANT = 1.5  # times a fixed-size worker's fair part of the phase
 MINOR = 0.2  # of the most work that any phase has besides its largest block's
 
@@ -22,7 +22,6 @@ class Phases:
 
     def __init__(self) -> None:
         self.count = 0
-        self.serial_block: int | None = None  # the block that spends longest in the serial phases
         self.split: NDArray[np.float32] = np.zeros((2, 0), dtype=np.float32)  # masks: parallel phases, then serial
         self.parallel: NDArray[np.float32] = self.split[0]
 
@@ -36,7 +35,6 @@ class Phases:
         self.count = len(serial)
         self.split = np.array([[not alone for alone in serial], serial], dtype=np.float32)
         self.parallel = self.split[0]
-        self.serial_block = int(self.split[1].dot(timings).argmax()) if any(serial) else None
 
 
 class Sample(NamedTuple):
@@ -49,8 +47,22 @@ class Sample(NamedTuple):
     work_s: float  # the sum of `times`
     fixed_s: float  # the slowest workers of the parallel phases, at fixed size on healthy machines
     serial_s: float  # the same of the serial phases
-    uncorrected_s: float  # `fixed_s` and `serial_s`, at the speeds at which the blocks really ran
+    clocked_s: float  # the slowest of the ranks' clocks in all phases, as the blocks really ran
+    computed_s: float  # all blocks in all phases, as they really ran
+    corrected_s: float  # the same, at the speeds that count in the baseline
     iterations: int = 1
+
+    def beyond_computing_s(self, clock_s: float) -> float:
+        """What the fixed-size run would add to its slowest workers' computing, given how far the ranks' clock has run.
+
+        The clock and `clocked_s` describe the same cores at the same speeds, so they differ by messages, waits, sleeps
+        and files. The clock is the shorter where ranks ran ahead, since not every slowest one was then waited for.
+        """
+        if (waits_s := clock_s - self.clocked_s) < 0:
+            return (self.fixed_s + self.serial_s) * waits_s / self.clocked_s
+        # As much of the wait as can have been for other ranks' computing follows the speed of the machines.
+        computing_s = min(waits_s, self.computed_s - self.clocked_s)
+        return waits_s + computing_s * (self.corrected_s / (self.computed_s + TINY_S) - 1)
 
     def joined(self, other: "Sample") -> "Sample":
         return Sample._make(ours + theirs for ours, theirs in zip(self, other, strict=True))  # type: ignore[operator]
@@ -61,88 +73,99 @@ class Sample(NamedTuple):
         return Sample._make([*(total / self.iterations for total in self[:-1]), 1])
 
 
+class Stretch(NamedTuple):
+    """The sums of some of a program's rounds."""
+
+    timings: NDArray[np.float32]
+    clock_s: float = 0.0
+    units: float = 0.0
+    counted_s: float = 0.0  # in the baseline
+
+
 class FixedSizeTimer:
-    """Regroups the blocks' timings as the fixed-size run's workers would hold them, and corrects for slow machines."""
+    """Regroups the blocks' timings as the fixed-size run's workers would hold them, at its machines' speeds."""
 
     def __init__(self, state: ModelState, fixed_size: int) -> None:
         self.phases = Phases()
-        # The ranks' clock gives the fixed-size time: each would have its own core, or they have the fixed-size map.
-        self.has_clock = False
-        self.machine_cores = 1
-        self.machines_worth_leaving: list[str] = []
+        self.machine_cores = 0  # 0 until a worker has said, and if the blocks sleep instead of computing
         self._state = state
         # Two rows of factors that take the machines' speeds out of each block's time: wholly, and as far as a
         # fixed-size run would not feel them. None if all machines are alike.
         self._factors: NDArray[np.float32] | None = None
+        self._clocks: Groups | None = None
+        self._stretch: Stretch | None = None
         self.set_fixed_size(fixed_size)
 
     def set_fixed_size(self, workers: int) -> None:
         blocks = len(self._state.weights.mean)
         self.fixed_size = min(workers, blocks)
         self._first_blocks = first_blocks(blocks, self.fixed_size)
-        self.update_weights()
-
-    def update_weights(self) -> None:
-        weights = self._state.weights
-        self._middle_blocks = middle_blocks(weights.denoised() if weights.seen else weights.mean, self._first_blocks)
 
     def update_map(self, layout: PartitionMap) -> None:
-        self.has_clock = self.fixed_size == len(layout.owners) or self.is_fixed_size_map(layout.owners)
-        self.update_speeds(layout, self.machine_cores)
+        """Blocks that would share a core at fixed size share a clock, as far as they are on one machine."""
+        cores = even_layout(len(layout.owners), self.fixed_size)
+        self._clocks, self._stretch = Groups(cores * len(layout.names) + layout.hosts), None
+        self.update_speeds(layout)
 
-    def update_speeds(self, layout: PartitionMap, machine_cores: int) -> None:
+    def update_speeds(self, layout: PartitionMap) -> None:
         """A fixed-size run waits for the slowest of its machines, which is a typical one if it needs only one.
 
         The slowest of n machines is slower than a typical one by about log(n) times their spread. So the job's machines
         keep that part of their differences which makes the slowest of them stand for the fixed-size run's slowest.
         """
-        state, names, self.machine_cores = self._state, layout.names, machine_cores
-        speeds = 1 / state.slowness(names)
-        too_slow = np.flatnonzero(speeds * state.speeds.slowdown <= 1 / WORTH_LEAVING)
-        self.machines_worth_leaving = [
-            name for at in too_slow if (name := names[at]) in state.slow_machines.slowness or state.speeds.knows(name)
-        ]
-        needed = math.ceil(self.fixed_size / machine_cores)
-        kept = math.log(needed) / math.log(len(names)) if needed < len(names) else 1.0
-        factors, felt = speeds[layout.hosts], (state.speeds.relative(names) ** kept)[layout.hosts[self._middle_blocks]]
-        self._factors = np.array([factors, factors * felt], np.float32) if abs(speeds - 1).max() > 1e-6 else None
+        slowness, luck = self._state.speeds.slowness([layout.machines[task] for task in layout.tasks])
+        has_spare = len(layout.owners) >= SPARE * self.fixed_size
+        needed = 1 if has_spare or not self.machine_cores else math.ceil(self.fixed_size / self.machine_cores)
+        kept = math.log(needed) / math.log(len(layout.names)) if needed < len(layout.names) else 1.0
+        factors = np.array([1 / slowness, luck**kept / slowness], np.float32)
+        self._factors = factors[:, layout.ranks] if abs(slowness - 1).max() > 1e-6 else None
+
+    def follows_clock(self, layout: PartitionMap) -> bool:
+        """Whether the workers could not beat the ranks' clock: each rank would have a core, or they have its map."""
+        return self.fixed_size == len(layout.owners) or self.is_fixed_size_map(layout.owners)
 
     def is_fixed_size_map(self, owners: NDArray[np.int32]) -> bool:
         return np.array_equal(np.flatnonzero(np.diff(owners)) + 1, self._first_blocks[1:])
 
     def measure(self, layout: PartitionMap, wall_s: float, timings: NDArray[np.float32]) -> Sample:
         """`timings` are seconds by [phase, block]."""
-        state, split = self._state, self.phases.split
-        busiest_s, busiest_serial_s = split.dot(layout.busiest(timings)).tolist()
-        at_fixed_size = as_timed = timings
-        if self._factors is not None:
-            timings, at_fixed_size = timings * self._factors[0], timings * self._factors[1]
-        times = self.phases.parallel.dot(timings)
-        if state.speeds.machines and state.weights.seen and not self.has_clock:
-            stand_ins = layout.ranks[self._middle_blocks]
-            at_fixed_size = at_fixed_size * on_one_core_each(times, state.weights.mean, layout.ranks, stand_ins)
+        assert self._clocks
+        split = self.phases.split
+        busiest_s, busiest_serial_s = split.dot(layout.workers.busiest(timings)).tolist()
+        sound, at_fixed_size = (timings, timings) if self._factors is None else timings * self._factors[:, None]
+        times = self.phases.parallel.dot(sound)
         fixed_s, serial_s = split.dot(self._slowest(at_fixed_size)).tolist()
-        uncorrected_s = fixed_s + serial_s if at_fixed_size is as_timed else float(self._slowest(as_timed).sum())
+        totals_s = float(self._clocks.busiest(timings).sum()), float(timings.sum()), float(at_fixed_size.sum())
         work_s = float(np.add.reduce(times)) + TINY_S
-        return Sample(times, wall_s, busiest_s, busiest_serial_s, work_s, fixed_s, serial_s, uncorrected_s)
+        return Sample(times, wall_s, busiest_s, busiest_serial_s, work_s, fixed_s, serial_s, *totals_s)
+
+    def program_s(self, layout: PartitionMap, timings: NDArray[np.float32], clock_s: float, units: float) -> float:
+        """The fixed-size time of each of the units of a program's round.
+
+        A round ends anywhere in the program's steps, with some ranks ahead of others. So it joins those before it.
+        """
+        before = self._stretch
+        if before is None or before.units >= STRETCH_UNITS or before.timings.shape != timings.shape:
+            before = Stretch(np.zeros_like(timings))
+        timings, clock_s = before.timings + timings * np.float32(units), before.clock_s + clock_s * units
+        seen = self.measure(layout, 0.0, timings)
+        total_s = max(seen.fixed_s + seen.serial_s + seen.beyond_computing_s(clock_s), before.counted_s)
+        self._stretch = Stretch(timings, clock_s, before.units + units, total_s)
+        return (total_s - before.counted_s) / units
 
     def _slowest(self, timings: NDArray[np.float32]) -> NDArray[np.float32]:
         """The time of each phase's slowest fixed-size worker."""
         slowest: NDArray[np.float32] = np.maximum.reduce(np.add.reduceat(timings, self._first_blocks, axis=1), axis=1)
         return slowest
 
-    def core_losses_s(self, seen: Sample, compute_s: float, floats: bool) -> float:
-        """What the fixed-size run would lose to its cores, beyond `compute_s`. Only a collective waits for the slowest.
+    def core_losses_s(self, seen: Sample, compute_s: float, hides_slowest: bool) -> float:
+        """What the fixed-size run would lose to its cores, beyond `compute_s`.
 
         The host may steal more from a full machine, so a run that would leave cores idle gets only its part.
         """
         losses, waits_s = self._state.core_losses, 0.0
-        if floats and self.phases.count > 1:
+        if hides_slowest:
             loads = np.add.reduceat(seen.times, self._first_blocks).astype(np.float64) + TINY_S
             believed = compute_s / (seen.fixed_s + seen.serial_s + TINY_S)  # less than all, after a stall
             waits_s = losses.slowest_core_s(loads, len(seen.times)) * believed
-        return waits_s + compute_s * losses.stolen_part * min(self.fixed_size / self.machine_cores, 1.0)
-
-    def uncorrected_work_s(self, seen: Sample, timings: NDArray[np.float32]) -> float:
-        """The parallel work of the iteration just measured, as long as it really took on its machines."""
-        return seen.work_s if self._factors is None else float((self.phases.parallel @ timings).sum())
+        return waits_s + compute_s * losses.stolen_part * min(self.fixed_size / (self.machine_cores or 1), 1.0)

@@ -66,10 +66,6 @@ class Weights:
             self.mean[jumped] = (high[jumped] + low[jumped]) / 2
             self.samples[jumped] = 2
 
-    def divide(self, blocks: NDArray[np.bool_], factor: float) -> None:
-        """Corrects the weights of blocks that turn out to have been timed on a slow machine."""
-        self.mean[blocks] /= factor
-
     def _learn_drift(self, parts: Floats) -> None:
         beyond = self._excess_variance(parts.sum(axis=0) / self.mean, len(parts))
         beyond = min(beyond, (2 * self.drift + DRIFT_STEP) ** 2)

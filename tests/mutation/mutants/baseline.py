@@ -7,15 +7,21 @@ SHARED = "tests/autoscale/test_shared_cores.py::test_"
 MUTANTS = [
     mutant(
         "slowest-machine-believed",
-        "A spread job is held to its median machine",
-        SHARED + "a_spread_job_is_held_to_its_median_machine_and_deals_its_blocks_by_speed",
-        ("model/timing.py", "if needed < len(names) else 1.0", "if False else 1.0"),
+        "A spread job is held to the mean of its machines",
+        SHARED + "a_spread_job_is_held_to_the_mean_of_its_machines_and_deals_its_blocks_by_speed",
+        ("model/timing.py", "if needed < len(layout.names) else 1.0", "if False else 1.0"),
     ),
     mutant(
         "neighbours-believed",
-        "Neighbours that slow every machine earn no slack",
-        SHARED + "neighbours_that_were_on_a_machine_before_the_job_earn_no_slack",
-        ("model/speeds.py", "min(expected + belief * (seen - expected), most)", "0.0"),
+        "Neighbours that take the memory bus earn no slack",
+        SHARED + "neighbours_that_take_the_memory_bus_earn_a_job_that_streams_no_slack",
+        ("model/speeds.py", " - self._bus_loss(one)", ""),
+    ),
+    mutant(
+        "slow-machine-believed",
+        "A machine that suddenly slows earns no slack",
+        SHARED + "a_sudden_slowing_of_every_machine_earns_no_slack",
+        ("model/speeds.py", " - faults.get(name, 0.0)", ""),
     ),
     mutant(
         "probe-noise-believed",
@@ -24,22 +30,10 @@ MUTANTS = [
         ("model/core_losses.py", "other.value - same.value - chance", "other.value - chance"),
     ),
     mutant(
-        "size-believed",
-        "Blocks that slow down at another size earn no slack",
-        "tests/autoscale/test_contention.py::test_blocks_that_run_differently_at_another_size_are_corrected_for",
-        ("model/performance.py", "total_s + added_s", "total_s"),
-    ),
-    mutant(
-        "light-block-stands-in",
-        "Work that grows in light blocks is not multiplied into heavy ones",
-        SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
-        ("model/timing.py", "weights.denoised() if weights.seen else weights.mean", "np.ones(len(weights.mean))"),
-    ),
-    mutant(
-        "any-change-is-speed",
-        "A large change in one worker's time is not put down to its core",
-        SHARED + "work_that_grows_around_a_hot_spot_is_not_taken_for_a_slow_core",
-        ("model/speeds.py", "common * (same_work[stand_ins] & same_work[ranks])", "common"),
+        "rounds-believed",
+        "Ranks that only ran in different rounds did not wait for each other",
+        "tests/runtime/test_meter.py::test_ranks_that_run_in_different_rounds_do_not_add_up",
+        ("model/timing.py", "(self.fixed_s + self.serial_s) * waits_s / self.clocked_s", "0.0"),
     ),
     mutant(
         "preemption-believed",

@@ -148,7 +148,6 @@ class VirtualJob:
         return Load(
             iterations=totals.iterations,
             size=size,
-            machines=len(self.layout.parts),
             baseline_s=baseline_s,
             doubt_s=self._charges.baseline_doubt * baseline_s,
             wall_s=totals.wall_s,
@@ -166,7 +165,6 @@ class VirtualJob:
             fixed_share=ranks.fixed_share,
             curve=self._curve,
             pause_s=self._handoff_s(size),
-            start_s=self._start_s,
             state_bytes=job.blocks * job.block_bytes,
             overhead_bytes=ranks.count * self._charges.rank_bytes,
             turn_s=(work_s + job.serial_s) / (size * self._waits),
