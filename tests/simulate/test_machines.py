@@ -4,13 +4,15 @@ import dataclasses
 
 import pytest
 
+from ebbtide.autoscale.priority import weights
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.job import VirtualJob
 from ebbtide.lab.simulate.machines import Machines
 from ebbtide.lab.workload.format import Hot, Job, Noise
 from tests.autoscale.rig import LIGHT_RANKS
 
-COSTS = "least_idle crowding shared_wait_s round_trip_s iteration_s block_s exchange_s worker_s checkpoint_s"
+COSTS = """least_idle crowding crowding_by_ranks shared_wait_s round_trip_s iteration_s block_s exchange_s worker_s
+checkpoint_s"""
 FREE = dataclasses.replace(LIGHT_RANKS, **dict.fromkeys(COSTS.split(), 0))
 
 
@@ -71,12 +73,13 @@ def test_sharing_jobs_keep_off_whole_cores_even_in_a_serial_phase():
     assert (bench.periods_s(), bench.idle()) == ([10, 2], [0])
 
 
-@pytest.mark.parametrize(("slack_s", "periods_s"), [(0, [2, 2]), (1, [1.5, 3]), (3, [9 / 8, 9])])
-def test_a_full_machine_is_divided_by_weights_that_follow_slack(slack_s, periods_s):
-    bench = Bench()
-    bench.add("a" * 8)
-    bench.add("a" * 8, slack_s=slack_s)
-    assert bench.periods_s() == periods_s
+@pytest.mark.parametrize("slacks_s", [(0, 0, 0), (0, 1, 3), (-50, -1, 0.5), (40, 50, 60), (-9, 2, 3)])
+def test_a_full_machine_is_divided_by_the_agents_own_weights(slacks_s):
+    bench, workers = Bench(), (8, 4, 2)
+    for count, slack_s in zip(workers, slacks_s, strict=True):
+        bench.add("a" * count, slack_s=slack_s, work_s=1)
+    shares = [count * weight for count, weight in zip(workers, weights(slacks_s), strict=True)]
+    assert bench.periods_s() == [sum(shares) / share / 8 for share in shares]
 
 
 def test_a_job_with_much_slack_gets_what_an_urgent_one_leaves_in_its_serial_phase():

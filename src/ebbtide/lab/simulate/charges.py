@@ -14,8 +14,11 @@ class Charges:
     # Machines.
     speed_spread: float = 0.0  # the fastest machine is at most this much faster than the slowest
     least_idle: float = 0.05  # of a machine's shared cores stays idle, however many jobs want them
-    crowding: float = 0.08  # computing on shared cores takes this much longer if other jobs keep them all busy,
-    shared_wait_s: float = 0.003  # and a job then loses this at each wait, since its ranks queue when they wake
+    # If others keep all the shared cores busy, a job's computing takes longer by the first figure, and by the second
+    # for each doubling of its ranks beyond its fixed size. It also loses the third at each wait, as its ranks queue.
+    crowding: float = 0.04
+    crowding_by_ranks: float = 0.05
+    shared_wait_s: float = 0.005
     round_trip_s: float = 0.0001  # between machines. A job that is on several loses half of it at each wait.
     # Iterations.
     exchanges: Mapping[str, int] = field(default_factory=EXCHANGES.copy)  # in an iteration, by the kind of job

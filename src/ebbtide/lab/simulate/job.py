@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from ebbtide.autoscale.priority import counted_slack_s
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.machines import Layout, Machines, Need, Pace
 from ebbtide.lab.simulate.ranks import Numbers, Ranks
@@ -108,7 +109,9 @@ class VirtualJob:
         self._review_at_s = min(self._review_at_s, now + REVIEW_S)
 
     def slack_s(self, now: float) -> float:
-        return self.job.limits.stretch * self._bias * self.totals.fixed_s - self.elapsed_s(now)
+        """As its coordinator sends it to the workers."""
+        cautious_s = self._bias * self.totals.fixed_s * (1 - self._charges.baseline_doubt)
+        return counted_slack_s(self.job.limits.stretch * cautious_s - self.elapsed_s(now))
 
     def elapsed_s(self, now: float) -> float:
         return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s
@@ -257,7 +260,8 @@ class VirtualJob:
         charges, machines, size = self._charges, self._machines, len(self.tasks)
         parts = self._ranks.parts(self._owners, self._numbers(self.tasks), self._shares)
         latency_s = charges.worker_s * size + self._waits * charges.round_trip_s / 2 * (len(parts) > 1)
-        self.layout = Layout(parts, self._shares, self.job.serial_s, latency_s, self._waits)
+        crowding = charges.crowding + charges.crowding_by_ranks * math.log2(self._ranks.count / self.job.workers)
+        self.layout = Layout(parts, self._shares, self.job.serial_s, latency_s, self._waits, crowding)
         rank_s = charges.block_s + charges.exchange_s * (self._waits - 1)
         self._own_s = size * charges.iteration_s + self._ranks.count * rank_s
         self._busiest = float(np.bincount(self._owners, self._ranks.shares).max())

@@ -13,13 +13,13 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from ebbtide.autoscale.priority import HALVING_S, MOST_HALVINGS, MOST_HALVINGS_WITHOUT_SLACK, PLENTY_S
 from ebbtide.lab.simulate.charges import Charges
 
 Floats = NDArray[np.float64]
 
 ROUNDS = 4  # each second, starting from the last second's answer
 LEAST_CORES = 0.01  # are left to sharing jobs, on a machine whose cores are all kept whole
-HALVING_S, MOST_HALVINGS = 1.0, 8  # a job's weight halves with each second of slack beyond its machine's neediest job
 
 PART = np.dtype(
     [
@@ -42,6 +42,7 @@ class Layout(NamedTuple):
     serial_s: float
     latency_s: float  # of an iteration, in which no rank computes
     waits: int  # in an iteration
+    crowding: float  # its computing takes this much longer where other jobs keep all the shared cores busy
 
 
 class Need(NamedTuple):
@@ -122,7 +123,7 @@ class Machines:
                 is_content = theirs < available[on.subject] * weights
                 left = cores - on.over_rivals(theirs * is_content)
                 available = np.maximum(left / (1 + on.over_rivals(weights * ~is_content)), 1e-6)
-            cost = (1 + charges.crowding * crowded) / speed
+            cost = (1 + on.crowding * crowded) / speed
             rest_s, per_work = times(available, cost)
             rest_s += on.waits * charges.shared_wait_s * on.largest(crowded)
             rate = (rate + running / (rest_s + per_work * work_s)) / 2
@@ -145,13 +146,14 @@ class _Arrangement:
         self._layouts, self._machines = list(layouts), machines
         parts = np.frombuffer(b"".join([layout.parts.tobytes() for layout in layouts]), PART)
         counts = np.array([len(layout.parts) for layout in layouts], np.int64)
-        shares, serial_s, self.latency_s, self.waits = np.array([layout[1:] for layout in layouts]).reshape(-1, 4).T
+        figures = np.array([layout[1:] for layout in layouts]).reshape(-1, len(Layout._fields) - 1)
+        shares, serial_s, self.latency_s, self.waits, crowding = figures.T
         self.firsts, self.job = np.cumsum(counts) - counts, np.repeat(np.arange(len(layouts)), counts)
         self.machine, self.workers, self.ranks, self.work, self.most_work, self.longest, serial = (
             parts[name].copy() for name in PART.names or ()
         )
         self.shares, self.serial_s = shares[self.job] > 0, serial * serial_s[self.job]
-        self.whole_cores = self.by_machine(self.workers * ~self.shares)
+        self.crowding, self.whole_cores = crowding[self.job], self.by_machine(self.workers * ~self.shares)
 
         sharing = np.flatnonzero(self.shares)
         sharing = sharing[np.argsort(self.machine[sharing], kind="stable")]
@@ -167,10 +169,11 @@ class _Arrangement:
         return is_same_size and all(one is other for one, other in zip(layouts, self._layouts, strict=True))
 
     def weights(self, slack_s: Floats) -> Floats:
-        """For each pair, the rival's weight over the subject's."""
-        own_s, least_s = slack_s[self.job], np.full(self._machines, np.inf)
-        np.minimum.at(least_s, self.machine[self.shares], own_s[self.shares])
-        weight = 0.5 ** np.clip((own_s - least_s[self.machine]) / HALVING_S, 0, MOST_HALVINGS)
+        """For each pair, the rival's weight over the subject's. It is `priority.weights` for all machines at once."""
+        ease, least = (PLENTY_S / HALVING_S * np.arcsinh(slack_s / PLENTY_S))[self.job], np.full(self._machines, np.inf)
+        np.minimum.at(least, self.machine[self.shares], ease[self.shares])
+        most = np.minimum(np.maximum(ease, 0) + MOST_HALVINGS_WITHOUT_SLACK, MOST_HALVINGS)
+        weight = self.workers * 0.5 ** np.clip(ease - least[self.machine], 0, most)
         ratios: Floats = weight[self.rival] / weight[self.subject]
         return ratios
 
