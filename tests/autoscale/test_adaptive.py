@@ -1,5 +1,6 @@
 """What `adaptive` promises: through the simulator on small workloads, and on the loads of a made-up solver."""
 
+import itertools
 import math
 
 import msgspec
@@ -8,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from benchmarks import yardstick
-from ebbtide.autoscale.adaptive import AMORTISED, DWELL_S
+from ebbtide.autoscale.adaptive import FIRST_S
 from ebbtide.autoscale.policy import PEAK_MEMORY, Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
@@ -73,7 +74,6 @@ def test_in_a_drought_a_hopelessly_late_job_takes_from_its_neighbours_only_what_
     pressed, served = (stretches(one, simulate(one, charges=charges)) for one in (dry, plenty))
     assert max(served.values()) <= 1.10
     assert pressed.pop("first") > 1.10
-    # Their claims cover their use, so they keep at least the slack that they had: over 4% of their time.
     assert max(pressed.values()) < 1.06
     # Beside an idle job they would borrow its cores. So they are compared with a run in which it gets its machines.
     assert all(stretch < 1.03 * served[name] for name, stretch in pressed.items())
@@ -95,24 +95,19 @@ def test_a_steady_noisy_load_settles_at_one_size():
 class Advised:
     """A solver of 32 workers, half idle, that is given at once whatever its policy asks for."""
 
-    def __init__(self, slot_memory_bytes=0, round_trip_s=0.0, is_uneven=False, **load):
-        self.solver, self.policy = Solver(work_s=lambda _: 16.0, serial_s=0.5), make_policy("adaptive")
-        self.claim, self._load, self._memory = None, load, slot_memory_bytes
-        self._round_trip_s, self.is_uneven = round_trip_s, is_uneven
-        self.has_idle_priority = False
+    def __init__(self, slot_memory_bytes=0, round_trip_s=0.0, ranks=384, work_s=16.0, **load):
+        self.solver = Solver(ranks, Limits(32, 4, min(ranks, 96)), lambda _: work_s, serial_s=1 - work_s / 32)
+        self.policy, self.need, self.load = make_policy("adaptive"), None, load
+        self.facts = {"slot_memory_bytes": slot_memory_bytes, "round_trip_s": round_trip_s, "ranks": ranks}
 
     def step(self, **trouble) -> Recommendation:
         solver = self.solver
         solver.step(**trouble)
-        facts = (solver.limits, solver.size, solver.size, BOOT_S, self._memory, self.claim, self._round_trip_s)
-        recommendation = self.policy.decide(
-            replace(solver.model.load(), **self._load),
-            Situation(
-                solver.now, solver.now, *facts, is_uneven=self.is_uneven, has_idle_priority=self.has_idle_priority
-            ),
-        )
+        facts = solver.now, solver.now, solver.limits, solver.size, solver.size, BOOT_S
+        situation = Situation(*facts, need=self.need, machine_cores=8, **self.facts)
+        recommendation = self.policy.decide(replace(solver.model.load(), **self.load), situation)
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
-        self.claim = recommendation.sharing and recommendation.sharing.claim
+        self.need = recommendation.sharing and recommendation.sharing.need
         if recommendation.size != solver.size:
             solver.resize(recommendation.size)
         return recommendation
@@ -121,28 +116,37 @@ class Advised:
         return [self.step() for _ in range(iterations)]
 
 
-def test_a_job_starts_on_whole_cores_and_then_claims_far_fewer_and_says_so():
-    first, *_, last = Advised().run(900)
-    assert (first.size, first.sharing) == (32, None)
-    assert 8 < last.sharing.claim < 20
-    assert f"claims {last.sharing.claim:.1f} cores" in last.reason
+def test_a_job_is_measured_on_whole_cores_and_within_half_a_minute_asks_for_far_fewer_and_says_so():
+    recommendations = Advised().run(30)
+    assert {(one.size, one.sharing) for one in recommendations[: round(FIRST_S) - 2]} == {(32, None)}
+    last = recommendations[-1]
+    assert last.sharing.need == pytest.approx(16.5 / 1.1, rel=0.05) and last.sharing.need < last.sharing.cores < 22
+    assert f"needs {last.sharing.need:.1f} shared cores" in last.reason
+
+
+def test_a_job_with_spare_ranks_takes_more_workers_and_one_with_a_rank_a_core_is_given_more_room():
+    spare, plain = (Advised(ranks=ranks).run(40)[-1] for ranks in (96, 32))
+    assert (spare.sharing.has_spare_ranks, plain.sharing.has_spare_ranks) == (True, False)
+    assert spare.size > plain.size == 32
+    assert plain.sharing.need / plain.sharing.cores < spare.sharing.need / spare.sharing.cores
+
+
+@pytest.mark.parametrize("ranks", [32, 96])
+def test_a_job_that_always_computes_shares_only_if_it_has_spare_ranks(ranks):
+    assert bool(Advised(ranks=ranks, work_s=32.0).run(100)[-1].sharing) == (ranks > 32)
+
+
+def test_a_job_on_the_edge_of_being_tight_does_not_flap():
+    advised, kinds = Advised(ranks=32), []
+    for turn_s in np.geomspace(0.03, 0.001, 60):  # it waits ever more often, with a swing of 10%
+        for swing in (0.95, 1.05) * 2:
+            advised.load["turn_s"] = turn_s * swing
+            kinds += [bool(one.sharing) for one in advised.run(5)]
+    assert [kind for kind, _ in itertools.groupby(kinds)] == [False, True, False]
 
 
 def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
     assert not any(recommendation.sharing for recommendation in Advised(turn_s=0.0001).run(600))
-
-
-def test_a_job_whose_workers_start_slowly_shares_only_once_its_slack_can_pay_for_the_moves():
-    quick, slow = (next(one for one in Advised(start_s=s).run(900) if one.sharing) for s in (0.0, 28.0))
-    assert quick.slack_s < 7 and slow.slack_s >= 28
-
-
-def test_a_job_that_never_has_slack_shares_once_it_has_run_long_enough_to_repay_the_moves():
-    advised = Advised(start_s=400 / AMORTISED)
-    advised.solver.now += 300  # an outage
-    while not (recommendation := advised.step()).sharing:
-        assert advised.solver.now < 400 + DWELL_S
-    assert recommendation.slack_s < 0 and advised.solver.now >= 400
 
 
 def test_a_job_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stops():
@@ -158,18 +162,18 @@ def test_a_job_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stop
     assert shares_throughout(1.45) and not shares_throughout(1.0)
 
 
-def test_a_job_that_falls_behind_claims_more():
+def test_a_job_that_falls_behind_is_given_more_room():
     advised = Advised()
     before = advised.run(900)[-1]
     advised.step(extra_s=before.slack_s + 50)
     after = advised.run(20)[-1]
-    assert (after.sharing.claim if after.sharing else after.size) > 1.1 * before.sharing.claim
+    assert (after.sharing.cores if after.sharing else after.size) > 1.1 * before.sharing.cores
 
 
-def test_a_claim_covers_the_memory_of_the_workers():
+def test_a_jobs_room_covers_the_memory_of_its_workers():
     recommendations = Advised(slot_memory_bytes=100 << 20).run(900)  # each worker takes 64 MiB
     assert all(
-        recommendation.sharing.claim >= 0.6 * recommendation.size
+        recommendation.sharing.cores >= 0.6 * recommendation.size
         for recommendation in recommendations
         if recommendation.sharing
     )
@@ -183,12 +187,12 @@ def test_a_job_that_wants_whole_cores_tells_the_pool_its_memory():
     assert (demand.sharing, demand.memory_share) == (None, pytest.approx(0.64, rel=0.05))
 
 
-def test_a_restarted_policy_keeps_the_size_and_about_the_claim():
+def test_a_restarted_policy_keeps_the_size_and_about_the_room():
     advised = Advised()
     before = advised.run(900)[-1]
     advised.policy = make_policy("adaptive")
     for recommendation in advised.run(10):
-        assert recommendation.sharing.claim == pytest.approx(before.sharing.claim, rel=0.15)
+        assert recommendation.sharing.cores == pytest.approx(before.sharing.cores, rel=0.15)
         assert recommendation.size == pytest.approx(before.size, rel=0.25)
 
 
@@ -227,10 +231,10 @@ def test_no_size_is_chosen_whose_state_would_not_fit():
     assert min(roomy.run(2000).sizes()) < least == min(tight.run(2000).sizes())
 
 
-def test_a_job_with_ample_slack_still_claims_what_it_uses():
+def test_a_job_with_ample_slack_is_still_given_what_it_needs():
     last = Advised().run(3000)[-1]
     assert last.slack_s > 300
-    assert last.load <= 1
+    assert last.sharing.cores >= last.sharing.need
 
 
 def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
@@ -244,54 +248,10 @@ def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
 def test_a_job_that_waits_often_is_spread_only_on_a_fast_network_and_shares_on_either(round_trip_s, together):
     advised = Advised(round_trip_s=round_trip_s, turn_s=0.005)
     last = advised.run(900)[-1]
-    assert (last.sharing.stays_together, last.size <= 32) == (together, together)
-    assert last.sharing.claim < 24
+    assert (last.sharing.is_packed, last.size <= 32) == (together, together)
+    assert last.sharing.cores < 24
     advised.policy = make_policy("adaptive")
-    assert advised.run(10)[-1].sharing.stays_together == together
-
-
-def test_on_uneven_machines_a_job_keeps_its_size_and_may_lodge_only_while_it_has_much_slack():
-    advised = Advised(is_uneven=True)
-    recommendations = advised.run(1500)
-    sharing = [one for one in recommendations if one.sharing]
-    assert {one.size for one in recommendations} == {32} and all(one.sharing.stays_together for one in sharing)
-    assert sharing[-1].sharing.claim < 24 and sharing[-1].sharing.may_lodge
-    assert next(one for one in sharing if one.sharing.may_lodge).slack_s >= BOOT_S
-    advised.step(extra_s=sharing[-1].slack_s)
-    last = advised.run(10)[-1]
-    assert last.size == 32 and not (last.sharing and last.sharing.may_lodge)
-
-
-def test_on_uneven_machines_a_job_that_is_far_ahead_claims_all_that_it_keeps_busy_until_it_lodges():
-    advised = Advised(is_uneven=True, machines=4)
-    real = advised.solver.model.load
-    advised.solver.model.load = lambda: replace(load := real(), baseline_s=2 * load.baseline_s)
-    at_home = advised.run(900)[-1].sharing.claim
-    advised._load["machines"] = 12
-    assert at_home > 16 > 10 > advised.run(20)[-1].sharing.claim
-
-
-def test_a_lodger_asks_for_a_home_while_it_can_still_yield_and_then_insists_on_its_claim():
-    advised = Advised(is_uneven=True, machines=4)
-    advised.has_idle_priority = True
-    assert not advised.run(2500)[-1].sharing.may_lodge, "its serial phase needs a core all the time"
-    advised.solver, advised.policy = Solver(work_s=lambda _: 32.0, serial_s=0.0), make_policy("adaptive")
-    at_home = advised.run(2500)[-1].sharing
-    assert at_home.may_lodge and not at_home.yields
-    advised._load["machines"] = 12
-    seen = [advised.run(10)[-1].sharing]
-    while seen[-1].yields:
-        seen.append(advised.step(extra_s=0.5).sharing)
-    stages = dict.fromkeys((one.yields, one.needs_home) for one in seen)
-    assert list(stages) == [(True, False), (True, True), (False, True)]
-
-
-def test_a_job_that_is_spread_comes_together_once_the_machines_prove_uneven():
-    advised = Advised()
-    assert advised.run(300)[-1].size > 32
-    advised.is_uneven = True
-    last = advised.run(10)[-1]
-    assert last.size == 32 and last.sharing.stays_together
+    assert advised.run(10)[-1].sharing.is_packed == together
 
 
 def test_a_job_whose_messages_prove_dear_once_it_is_spread_is_gathered_and_stays_so():
@@ -299,7 +259,7 @@ def test_a_job_whose_messages_prove_dear_once_it_is_spread_is_gathered_and_stays
     advised.solver.overhead_s = lambda size: 0.5 if size > 32 else 0.002
     recommendations = advised.run(1000)
     assert max(one.size for one in recommendations[:100]) > 32
-    assert all(one.size <= 32 and (not one.sharing or one.sharing.stays_together) for one in recommendations[400:])
+    assert all(one.size <= 32 and (not one.sharing or one.sharing.is_packed) for one in recommendations[400:])
 
 
 def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_start():
@@ -312,6 +272,5 @@ def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_star
     assert model.load().pause_s == pytest.approx(0.1)
 
 
-def test_a_job_whose_slack_runs_out_gets_a_machine_for_the_last_few_cores_of_its_claim():
-    """It wants 83 cores and has 80. While it had slack, that shortfall was not worth a machine."""
+def test_a_job_whose_slack_runs_out_on_a_saw_tooth_gets_its_machines_in_time():
     run(generate("saw", 308242, 1))

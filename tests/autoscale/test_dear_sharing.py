@@ -16,8 +16,8 @@ def history(policy, can_widen, overhead_s, wait_s, from_s=0.0, outage_s=0.0):
     """After each iteration of a second: the job's time over its fixed-size time, and whether it shares cores."""
     limits = Limits(32, 4, 96 if can_widen else 32)
     solver = Solver(384 if can_widen else 32, limits, lambda _: 16.0, serial_s=0.5, overhead_s=lambda _: overhead_s)
-    solver.core_wait_s = lambda _: wait_s if claim and solver.now > from_s else 0.0
-    solver.now, policy, claim, whole_at, has_moved, seen = (
+    solver.core_wait_s = lambda _: wait_s if need and solver.now > from_s else 0.0
+    solver.now, policy, need, whole_at, has_moved, seen = (
         START_S + outage_s,
         make_policy(policy),
         None,
@@ -27,17 +27,16 @@ def history(policy, can_widen, overhead_s, wait_s, from_s=0.0, outage_s=0.0):
     )
     for _ in range(800):
         solver.step(extra_s=PAUSE_S * has_moved, disturbed=has_moved)
-        load, before = replace(solver.model.load(), start_s=START_S, pause_s=PAUSE_S), (solver.size, not claim)
-        wish = policy.decide(
-            load, Situation(solver.now, solver.now, limits, solver.size, solver.size, BOOT_S, 0, claim)
-        )
-        whole_at = None if wish.sharing or not claim else whole_at or solver.now + BOOT_S
+        load, before = replace(solver.model.load(), start_s=START_S, pause_s=PAUSE_S), (solver.size, not need)
+        facts = solver.now, solver.now, limits, solver.size, solver.size, BOOT_S
+        wish = policy.decide(load, Situation(*facts, need=need, ranks=solver.blocks))
+        whole_at = None if wish.sharing or not need else whole_at or solver.now + BOOT_S
         if not whole_at or solver.now >= whole_at:
-            claim = wish.sharing and wish.sharing.claim
+            need = wish.sharing and wish.sharing.need
         if wish.size != solver.size:
             solver.resize(wish.size)
-        has_moved = before != (solver.size, not claim)
-        seen.append((solver.now / solver.fixed_s, bool(claim)))
+        has_moved = before != (solver.size, not need)
+        seen.append((solver.now / solver.fixed_s, bool(need)))
     return seen[int(SHORTEST_JUDGED_S) :]
 
 

@@ -93,7 +93,7 @@ def open_page(page, cluster):
 @pytest.mark.parametrize("width", [375, 800, 1241, 1280])
 def test_no_figure_name_or_reason_is_cut_off(page, shared_cluster, width):
     replies = made_up(jobs=3, machines=40)
-    reason = "load 0.93, thresholds 0.81 and 1.04: between the thresholds; it claims 80.5 cores, and needs 71.2"
+    reason = "it needs 71.2 shared cores to keep pace; its machines' load is 0.93, with thresholds 0.81 and 1.04"
     name = "channel_flow_at_reynolds_number_5200_with_the_wall_model_seed_17"
     replies["fleet"].jobs[0] = structs.replace(replies["jobs"][0], name=name, workers=96, wanted=120, reason=reason)
     replies["fleet"] = structs.replace(replies["fleet"], speed=20.0)
