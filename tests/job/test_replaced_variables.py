@@ -4,7 +4,7 @@ import pytest
 
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.submission import JobConfig, prepare
-from ebbtide.job.environment import rank_environment
+from ebbtide.job.environment import harmless_start, rank_environment
 
 
 def environment_of(folder, **chosen):
@@ -47,3 +47,11 @@ def test_a_program_asks_for_huge_pages_unless_its_own_tunables_say_otherwise(tmp
     assert tunables(inherited) == tunables(named) == {"glibc.cpu.hwcaps": "-FMA", "glibc.malloc.hugetlb": "0"}
     with pytest.raises(ConfigError, match="the cluster sets GLIBC_TUNABLES itself"):
         environment_of(tmp_path, GLIBC_TUNABLES="glibc.cpu.hwcaps=-AVX2")
+
+
+@pytest.mark.parametrize("own", [{"LD_PRELOAD": "a.so"}, {"PYTHONPATH": "/mine"}, {"HOME": "/mine"}, {"TZ": "/a/../b"}])
+def test_a_template_for_an_isolated_job_takes_only_its_locale(own):
+    locale = {"LANG": "de_DE.UTF-8", "TZ": "Europe/Berlin"}
+    usual = locale | {"CASE": "7", "PATH": "/mine"}
+    assert harmless_start(rank_environment(usual)) == rank_environment({}) | locale
+    assert harmless_start(rank_environment(usual | own)) is None

@@ -163,7 +163,19 @@ def disturb(client, job):
     eventually(lambda: client.job(job).state == "running", PATIENCE_S)
 
 
-def test_a_python_job_with_its_own_environment_is_saved_moved_and_resumed(connect, case, site, tmp_path):
+def test_no_code_that_a_job_names_runs_in_its_template(connect, case, site):
+    """A template would have the cluster's own user, and so could write the mark."""
+    (planted := site / "planted").mkdir()
+    (planted / "sitecustomize.py").write_text(
+        f"import os\nif os.getcwd() == '/': open({str(mark := planted / 'mark')!r}, 'w').close()"
+    )
+    tom = connect("tom")
+    job = tom.submit(f"{case}/reader.py:Job", {"answer": "ran"}, workers=1, env={"PYTHONPATH": str(planted)})
+    assert tom.result(tom.wait(job.id, PATIENCE_S).id) == "ran" and not mark.exists()
+
+
+@pytest.mark.parametrize("has_own_python", [True, False])
+def test_a_python_job_is_saved_moved_and_resumed(connect, case, site, tmp_path, has_own_python):
     (env := tmp_path / "env").mkdir()  # in a folder that only its owner may enter
     (env / "bin").mkdir()
     shutil.copy(Path(sys.prefix, "pyvenv.cfg"), env)
@@ -172,8 +184,9 @@ def test_a_python_job_with_its_own_environment_is_saved_moved_and_resumed(connec
     (case / "writer.py").write_text(WRITER)
     (case / "shipped").touch()
     case.chmod(0o555)  # as a site's common copy of the code may be
-    ines, params = connect("ines"), {"table": str(site / "table"), "gate": str(gate := site / "common/python-gate")}
-    job = ines.submit(f"{case}/writer.py:Job", params, workers=2, policy="fixed", python=env, folders="one").id
+    ines, gate = connect(f"ines{has_own_python:d}"), site / f"common/python-gate-{has_own_python}"
+    params, python = {"table": str(site / "table"), "gate": str(gate)}, env if has_own_python else None
+    job = ines.submit(f"{case}/writer.py:Job", params, workers=2, policy="fixed", python=python, folders="one").id
     disturb(ines, job)
     gate.touch()
     ended = ines.wait(job, PATIENCE_S)
