@@ -331,6 +331,24 @@ def test_jobs_wait_for_a_store_whose_mark_was_copied_before_their_checkpoints(st
             assert first_iterations(cluster, job) == {jobs[job]}
 
 
+@pytest.mark.parametrize("late", ["mapped", "jobs/*/code*"])
+def test_commands_warn_while_a_copied_store_lacks_a_jobs_libraries_or_code(late, start_cluster, tmp_path):
+    cluster = start_cluster()
+    with cluster.client() as client:
+        suspend(client, job := start_and_save(client))
+    cluster.down()
+    store, old = cluster.directory / "checkpoints", tmp_path / "old"
+    shutil.copytree(store.rename(old), store)
+    for path in list(store.glob(late)):
+        path.rename(tmp_path / path.name)
+    with up(cluster.config).client() as client:
+        client.resume(job)
+        eventually(lambda: "half copied" in warnings(cluster), 25)
+        for path in old.glob(late):
+            (tmp_path / path.name).rename(store / path.relative_to(old))
+        eventually(lambda: "half copied" not in warnings(cluster), 60)
+
+
 @pytest.mark.parametrize(
     ("spoil", "cause"),
     [

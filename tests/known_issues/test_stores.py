@@ -9,7 +9,6 @@ import pytest
 
 from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, ConfigError, configure
-from ebbtide.runtime.actions import StorePart
 from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.mapped_files import store_for_all_jobs
@@ -18,7 +17,6 @@ from tests.cluster.test_store_ports import plan_of
 from tests.conftest import copy_of
 from tests.known_issues.shown import Shown, expect
 from tests.rank import jobs
-from tests.sim.world import World
 from tests.store.rig import PATIENCE_S, eventually
 from tests.store.test_garage_nodes import through
 from tests.store.test_garage_under_load import NEVER_S, garage, writes_are_held_by  # noqa: F401
@@ -41,21 +39,6 @@ def test_a_first_save_does_not_read_libraries_that_another_job_has_just_checked(
         store_for_all_jobs(blobs, job, [file])
     read = bytes_read_by(range(10), blobs, file)
     expect(read < file.size, f"ten jobs read {read} bytes, for a library of {file.size}")
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="each coordinator alone decides when to save")
-def test_jobs_that_start_together_take_turns_at_their_first_saves():
-    def upload_slowly(task, action):
-        if isinstance(action, StorePart) and action.copies:
-            task.upload_s = NEVER_S
-            uploading.add(task.order.job)
-
-    with World(0, slots=8, quota=16).running() as world:
-        uploading, jobs = set(), {world.client.submit(1, 100_000, 1) for _ in range(64)}
-        world.ground.watchers.append(upload_slowly)
-        world.kernel.run(30.0, lambda: uploading == jobs)
-    assert uploading
-    expect(uploading != jobs, f"all {len(jobs)} jobs upload at once")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="nothing looks for what a deleted job's worker writes late")

@@ -8,6 +8,7 @@ import pytest
 from msgspec import structs
 
 from ebbtide.control.core import views
+from ebbtide.runtime.actions import StorePart
 from ebbtide.runtime.coordinator import copies
 from ebbtide.runtime.coordinator.checkpointer import Checkpointer
 from tests.sim.world import World
@@ -83,6 +84,19 @@ def test_at_a_slow_store_saves_end_one_after_another_and_the_store_is_kept_busy(
     firsts = sorted(many.times(job)[0] - many.began_at for job in many.jobs)
     assert firsts[0] < round_s / 3 and firsts[-1] < 1.2 * round_s
     assert many.longest_gap_s() < 1.2 * round_s
+
+
+def test_jobs_that_start_together_take_turns_at_their_first_saves():
+    def upload_slowly(task, action):
+        if isinstance(action, StorePart) and action.copies and not action.keep:  # a fast copy is no upload
+            task.upload_s = 600.0
+            uploading.add(task.order.job)
+
+    with World(0, slots=8, quota=16).running() as world:
+        uploading, jobs = set(), {world.client.submit(1, 100_000, 1) for _ in range(64)}
+        world.ground.watchers.append(upload_slowly)
+        world.kernel.run(30.0, lambda: uploading == jobs)
+    assert 0 < len(uploading) < len(jobs) / 2
 
 
 def test_a_job_that_waits_makes_fast_copies_and_status_says_why_it_is_not_saved(fleet):

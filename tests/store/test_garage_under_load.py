@@ -60,7 +60,7 @@ def writes_are_held_by(pid, clients, patience_s):
 
 def test_a_client_soon_leaves_an_endpoint_whose_launcher_is_paused(garage):
     (blobs := through(garage, 0, 1, 2)).put("job/first", [bytes(1 << 20)])
-    used = garage.stores.blobs.endpoints.index(min(blobs._failed_at, key=blobs._failed_at.get))
+    used = garage.stores.blobs.endpoints.index(min(blobs._endpoints.failed_at, key=blobs._endpoints.failed_at.get))
     assert not writes_are_held_by(garage.processes[used].pid, [blobs], 10), "a write waits, though two nodes serve"
 
 
@@ -84,7 +84,7 @@ def test_an_emptied_node_fetches_data_at_full_speed_while_tables_are_still_pushe
 def test_a_client_soon_leaves_an_endpoint_whose_garage_is_paused(tmp_path):
     with running(tmp_path, "garage") as garage:
         (blobs := through(garage, 0, 1, 2, timeout_s=NEVER_S)).put("job/first", [b"1"])
-        used = garage.stores.blobs.endpoints.index(min(blobs._failed_at, key=blobs._failed_at.get))
+        used = garage.stores.blobs.endpoints.index(min(blobs._endpoints.failed_at, key=blobs._endpoints.failed_at.get))
         assert not writes_are_held_by(garage.server_pid(used), [blobs], 50)  # the launcher itself gives up after 60 s
 
 

@@ -210,7 +210,7 @@ def test_a_web_page_is_not_an_empty_listing(bucket, front):
 
 def test_a_sound_endpoint_answers_in_place_of_a_web_server(bucket, front, mock_s3):
     blobs, data = marked(structs.replace(bucket, endpoints=[front.url, mock_s3])), os.urandom(20)
-    blobs._failed_at[mock_s3] = 1.0  # so the front is asked first
+    blobs._endpoints.failed_at[mock_s3] = 1.0  # so the front is asked first
     put_twice(blobs, "jobs/a/b", [data])
     front.intercepts = lambda request: True
     assert bytes(get_checked(blobs, "jobs/a/b", checksum([data]), 0, len(data))) == data

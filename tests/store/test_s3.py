@@ -1,14 +1,17 @@
 """The S3 store against servers on loopback: what the environment may not change, and what counts as missing."""
 
 import json
+import math
 import os
 import subprocess
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
 from ebbtide.runtime import store_io
+from ebbtide.store import s3, s3_endpoints
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore
@@ -23,6 +26,8 @@ class Server(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.url, self.requests = f"http://127.0.0.1:{self.server_port}", []
         self.status, self.code = 200, None
+        self.goes_on = threading.Event()  # while it is clear, no request is answered
+        self.goes_on.set()
         self.first = []  # (status, body) of the next requests, before the fixed answer
 
     def blobs(self, **changes):
@@ -33,6 +38,7 @@ class Handler(BaseHTTPRequestHandler):
     def answer(self):
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         self.server.requests.append((self.command, self.path, self.headers))
+        self.server.goes_on.wait()
         body = f"<Error><Code>{self.server.code}</Code></Error>".encode() if self.server.code else b""
         status, body = self.server.first.pop(0) if self.server.first else (self.server.status, body)
         self.send_response(status)
@@ -123,6 +129,47 @@ def test_an_ordinary_server_does_not_tell_its_space(server):
 
 def error(status, code):
     return status, f"<Error><Code>{code}</Code></Error>".encode()
+
+
+@pytest.fixture
+def two_nodes(server, stranger, monkeypatch):
+    """A client that asks `server` first, and never takes it for dead."""
+    monkeypatch.setattr(s3, "PROBE_S", 600.0)
+    monkeypatch.setattr(s3_endpoints, "SLOW_S", 0.2)
+    blobs = open_blobs(S3Spec([server.url, stranger.url], "ours", "key", "secret", "region", timeout_s=600.0))
+    blobs._endpoints.failed_at = {server.url: -math.inf, stranger.url: -math.inf}
+    yield blobs
+    server.goes_on.set()
+
+
+def test_a_read_that_one_node_keeps_waiting_is_answered_by_another(two_nodes, server, stranger):
+    server.goes_on.clear()
+    stranger.status, stranger.code = 404, "NoSuchKey"
+    with ThreadPoolExecutor() as threads:
+        error = threads.submit(two_nodes.get, "key", 0, 1)
+        is_answered = not wait([error], 20).not_done
+        server.goes_on.set()
+    assert is_answered and isinstance(error.exception(), MissingBlobError)
+
+
+def test_a_slow_write_is_not_repeated_but_the_next_goes_to_another_node(two_nodes, server, stranger):
+    server.goes_on.clear()
+    threading.Timer(1.0, server.goes_on.set).start()
+    two_nodes.put("first", [b"x"])
+    assert not stranger.requests
+    two_nodes.put("second", [b"x"])
+    assert len(server.requests) == len(stranger.requests) == 1
+
+
+def test_where_all_nodes_are_slow_the_quickest_is_asked_and_a_read_waits_longer_for_it():
+    nodes = s3_endpoints.Endpoints(["a", "b", "c"])
+    at_first = nodes.in_order(0.0)
+    for node, waited_s in ("a", 9.0), ("b", 3.0), ("c", 2.0), ("a", 0.1):
+        nodes.waited(10.0, node, waited_s)
+    assert nodes.in_order(11.0) == ["c", "b", "a"] and nodes.patience_s(11.0, "b") == 6.0
+    nodes.failed_at["c"] = 11.0
+    assert nodes.in_order(12.0) == ["b", "a", "c"]
+    assert nodes.in_order(12.0 + s3_endpoints.AVOID_S) == at_first
 
 
 def test_a_request_to_slow_down_is_no_failure(server):

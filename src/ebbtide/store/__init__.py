@@ -10,6 +10,7 @@ The checkpoint store holds large objects, which are never overwritten:
 
     blobs               the interface; `marks` tells a deployment's own store from whatever takes its place
     directory, s3       the backends; `disk` writes files that survive a power loss
+    s3_endpoints        which of a store's nodes a request goes to
     s3_refusals         what an S3 service's errors mean
     redundancy, chunks  checksums and repair: by a second copy, or by parity; `scrub` writes lost copies again
     checkpoint          a job's checkpoints; `markers` names those that no controller has recorded

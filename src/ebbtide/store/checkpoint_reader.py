@@ -132,8 +132,8 @@ class CheckpointReader:
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
 
 
-def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
-    """Whether the checkpoint's pieces and files are intact. They are read only once all have their full lengths."""
+def is_all_there(blobs: Blobs, ref: CheckpointRef, reads: bool = True) -> bool:
+    """Whether the checkpoint's pieces and files have their full lengths, and then, if it `reads` them, are intact."""
     with suppress(DamagedError):
         manifest = (reader := CheckpointReader(blobs)).manifest(ref)
         spans = [extent.span for extent in manifest.extents if extent.span]
@@ -143,7 +143,8 @@ def is_all_there(blobs: Blobs, ref: CheckpointRef) -> bool:
         spans += {span for image in images for span in decode_index(image.data).spans}
         plain = [extent for extent in manifest.extents if not extent.span]
         if _have_full_lengths(blobs, plain, spans):
-            deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
+            if reads:
+                deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
             return True
     return False
 

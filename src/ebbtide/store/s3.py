@@ -10,7 +10,6 @@ listing by its keys. For any other answer, the same endpoint must then return th
 import asyncio
 import contextlib
 import functools
-import math
 import os
 import random
 import re
@@ -47,6 +46,7 @@ from ebbtide.store.blobs import (
     is_key,
     mark_keys,
 )
+from ebbtide.store.s3_endpoints import Endpoints, first_answer
 from ebbtide.store.s3_refusals import Refusal, code_in, describe, refusal_in
 from ebbtide.transport.uploads import UploadWatch, cut_connections
 
@@ -62,10 +62,11 @@ _NO_LIMIT = timedelta(days=1)
 _LOOKS = 30  # at an upload's connections, within the time for which it may be silent
 CONNECT_S = 3.0
 PROBE_S = 2.0  # an endpoint is probed while a request waits so long, and has so long to answer each probe
-AVOID_S = 300.0  # an endpoint that has failed; if for ever, restarts would herd all clients onto a few
 SLOW_DOWN_PAUSES_S = 0.1, 0.2, 0.4, 0.8, 1.6, 3.2  # the longest; each is drawn from zero up to that
 _LISTED_AT_ONCE = 1000  # keys in one page of a listing
 _METADATA = {"writer": "ebbtide"}
+
+_FAILURES = BaseError, OSError, BlobsError, msgspec.DecodeError  # of one endpoint, after which another is tried
 
 _OUTSIDE_SETTING = re.compile(r"AWS_.*|.*_PROXY", re.IGNORECASE)
 _hiding = threading.Lock()
@@ -75,7 +76,7 @@ _Use = Literal["requests", "uploads", "single deletes", "probes"]  # each needs 
 
 
 class S3Blobs:
-    """Implements `Blobs`, and fails over between the spec's endpoints."""
+    """Implements `Blobs`, and prefers those of the spec's endpoints that answer promptly."""
 
     def __init__(self, spec: S3Spec) -> None:
         if not spec.endpoints:
@@ -86,8 +87,7 @@ class S3Blobs:
         self._stores: dict[tuple[str, _Use], S3Store] = {}  # made on first use, as each may load certificates
         self._marked: set[str] = set()  # the endpoints that have shown the mark, and not failed since
         self._probing: set[str] = set()  # the endpoints that are being probed, or have just answered a probe
-        # Shuffled, so that a job's workers spread themselves over the endpoints.
-        self._failed_at = dict.fromkeys(random.SystemRandom().sample(spec.endpoints, len(spec.endpoints)), -math.inf)
+        self._endpoints = Endpoints(spec.endpoints)
 
     def put(self, key: str, parts: Sequence[Buffer]) -> None:
         check_key(key)
@@ -171,7 +171,7 @@ class S3Blobs:
                 result = _fetch(store, key)
             return self._checked_size(store, key, result, least)
 
-        return self._anywhere(f"read {key}", head)
+        return self._anywhere(f"read {key}", head, is_read=True)
 
     def _checked_size(self, store: S3Store, key: str, result: "GetResult", least: int) -> int:
         if (size := result.meta["size"]) < least:
@@ -186,34 +186,53 @@ class S3Blobs:
             self._checked_size(store, key, result, offset + length)
             return memoryview(result.bytes())
 
-        return self._anywhere(f"read {key}", fetch)
+        return self._anywhere(f"read {key}", fetch, is_read=True)
 
-    def _anywhere(self, action: str, request: Callable[[S3Store], T]) -> T:
-        """Try each endpoint once, in this client's own order, but those that have failed lately last."""
+    def _anywhere(self, action: str, request: Callable[[S3Store], T], is_read: bool = False) -> T:
+        """Tries each endpoint once. A read that is kept waiting also goes to the next, and the first answer counts.
+
+        A write is never repeated while it may still arrive, since it could then bring back what has been deleted.
+        """
         errors: dict[str, Exception] = {}
-        long_ago = time.monotonic() - AVOID_S
-        for endpoint in sorted(self._failed_at, key=lambda one: max(self._failed_at[one], long_ago)):
+
+        def ask(endpoint: str) -> T:
             try:
-                with self._left_if_silent(endpoint):
+                with self._watched(endpoint):
                     return _slowing_down(functools.partial(self._at, endpoint, request))
-            except (BaseError, OSError, BlobsError, msgspec.DecodeError) as error:
+            except _FAILURES as error:
                 self._marked.discard(endpoint)
-                self._failed_at[endpoint] = time.monotonic()
-                errors[endpoint] = error
+                self._endpoints.failed_at[endpoint], errors[endpoint] = time.monotonic(), error
+                raise
+
+        endpoints = self._endpoints.in_order(now := time.monotonic())
+        if is_read and len(endpoints) > 1:
+            if answer := first_answer(ask, endpoints, functools.partial(self._endpoints.patience_s, now), _FAILURES):
+                return answer[0]
+        else:
+            for endpoint in endpoints:
+                with contextlib.suppress(*_FAILURES):
+                    return ask(endpoint)
         raise self._failure(action, errors)
 
     @contextlib.contextmanager
-    def _left_if_silent(self, endpoint: str) -> Iterator[None]:
-        """A paused server keeps its connections open, and a busy one may rightly take all of `timeout_s`."""
+    def _watched(self, endpoint: str) -> Iterator[None]:
+        """Times a request. A paused server keeps its connections open, and a busy one may take all of `timeout_s`."""
+
+        def note_wait() -> None:
+            self._endpoints.waited(now := time.monotonic(), endpoint, now - began_at)
+
+        began_at = time.monotonic()
         with contextlib.ExitStack() as stack:
-            if len(self._failed_at) > 1:
-                watching = asyncio.run_coroutine_threadsafe(self._watch(endpoint), _upload_loop(os.getpid()))
-                stack.callback(watching.cancel)
+            if len(self._spec.endpoints) > 1:
+                watch = self._watch(endpoint, note_wait)
+                stack.callback(asyncio.run_coroutine_threadsafe(watch, _upload_loop(os.getpid())).cancel)
+                stack.callback(note_wait)
             yield
 
-    async def _watch(self, endpoint: str) -> None:
+    async def _watch(self, endpoint: str, note_wait: Callable[[], None]) -> None:
         while True:
             await asyncio.sleep(PROBE_S)
+            note_wait()
             if endpoint not in self._probing:
                 self._probing.add(endpoint)
                 threading.Thread(target=self._cut_if_silent, args=[endpoint], name="s3-probe", daemon=True).start()

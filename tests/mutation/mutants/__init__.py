@@ -14,6 +14,7 @@ from tests.mutation.mutants import (
     repeated_requests,
     saved_work,
     stores,
+    turns,
 )
 
 AREAS = (
@@ -30,5 +31,6 @@ AREAS = (
     answers,
     holds,
     copies,
+    turns,
 )
 MUTANTS = [mutant for area in AREAS for mutant in area.MUTANTS]
