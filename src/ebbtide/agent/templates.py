@@ -52,6 +52,7 @@ from ebbtide.runtime.store_calls import report_calls_to
 from ebbtide.runtime.store_io import store_probe
 from ebbtide.snapshot import fence
 from ebbtide.snapshot.host import this_host
+from ebbtide.snapshot.setup import Mode
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport import identity, sockets
@@ -71,6 +72,8 @@ def run_base(channel: socket.socket) -> NoReturn:
         preload = msgspec.msgpack.decode(channel.recv(MAX_MESSAGE_BYTES), type=Preload)
         with kept_for_good():
             entry = pkgutil.resolve_name(preload.task_entry)
+        if _try_host() is not Mode.NAMESPACES:  # the cause may pass, so each worker tries again
+            this_host.cache_clear()
         _, channel, settings = _fork_on_request(channel)
         if os.fork():  # the agent adopts the orphaned template, and so hears of its end from the kernel itself
             exit_at_once(0)
@@ -86,7 +89,7 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
             os.environ[history.DIRECTORY_VARIABLE] = settings.history
         if settings.store_file:
             store_settings.follow(Path(settings.store_file))
-        if settings.launch.isolation and (why := settings.isolation_obstacle or _why_no_wall()):
+        if settings.launch.isolation and (why := settings.isolation_obstacle or fence.why_no_wall(_try_host())):
             tell(channel, Crashed(f"it takes only operators' jobs, since it cannot isolate a job: {why}"))
             _exit(1)
         _preload(settings)
@@ -174,11 +177,12 @@ def _store_called(trouble: str | None) -> StoreCalled:
     return StoreCalled(trouble and trouble[:_TROUBLE_CHARS])
 
 
-def _why_no_wall() -> str:
+def _try_host() -> Mode:
+    """Forks inherit the answer, which would take each worker a third of its start."""
     mode = this_host().mode
     for tracer in set(threading.enumerate()) - {threading.current_thread()}:  # this process is yet to fork
         tracer.join()
-    return fence.why_no_wall(mode)
+    return mode
 
 
 def _preload(settings: JobSettings) -> None:
