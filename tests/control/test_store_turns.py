@@ -3,7 +3,7 @@
 import msgspec
 import pytest
 
-from ebbtide.control.core.store_turns import ROLL_CALL_S, StoreTurns
+from ebbtide.control.core.store_turns import BEGIN_WITHIN_S, ROLL_CALL_S, StoreTurns
 from ebbtide.protocol.control import StoredSave, StoreUse
 
 MIB = 1 << 20
@@ -25,6 +25,16 @@ def test_the_longest_unsaved_goes_first_and_the_next_as_soon_as_its_attempt_ends
     assert granted(turns, 10.0, "abc") == ["b"]
     turns.forget("b")
     assert granted(turns, 10.1, "ac") == ["c"]
+
+
+@pytest.mark.parametrize(("use", "kept_s"), [({}, BEGIN_WITHIN_S), ({"begun": 1, "storing_s": 0.0}, 103.0)])
+def test_a_turn_passes_on_if_it_is_unused_or_the_store_could_have_taken_its_save(use, kept_s):
+    turns = StoreTurns()
+    for job in "ab":
+        tell(turns, 0.0, job, need="periodic")
+    assert granted(turns, 0.0, "ab") == ["a"]
+    tell(turns, 0.0, "a", **use)
+    assert not granted(turns, kept_s - 1, "b") and granted(turns, kept_s, "b")
 
 
 def test_small_saves_pass_large_ones_and_do_not_keep_them_out():

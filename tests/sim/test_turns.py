@@ -167,7 +167,7 @@ def test_a_job_under_notice_goes_first_and_at_once_unless_a_copy_covers_it(has_c
     world.faults.preempt(world.tasks(job)[0].host, 600)
     world.until(lambda: many.storing() - before, within_s=60)
     assert many.storing() - before == {job} and many.waiting()
-    assert has_copies or before <= many.storing()
+    assert has_copies == (many.core.jobs[job].context.turns.turn(job) == 2), "it has been granted its second turn"
 
 
 @pytest.mark.parametrize("fate", ["dies", "hangs in its save", "reaches no boundary"])

@@ -7,6 +7,7 @@ FLEET, UNIT = "tests/sim/test_turns.py::test_", "tests/control/test_store_turns.
 IMAGES, S3 = "tests/store/test_images.py::test_", "tests/store/test_s3.py::test_"
 SLOW_STORE = FLEET + "at_a_slow_store_saves_end_one_after_another_and_the_store_is_kept_busy"
 NOTICE = FLEET + "a_job_under_notice_goes_first_and_at_once_unless_a_copy_covers_it"
+PASSED_ON = UNIT + "a_turn_passes_on_if_it_is_unused_or_the_store_could_have_taken_its_save"
 OLD_STREAMS = IMAGES + "no_stream_is_kept_for_a_few_pages_and_pages_that_last_are_not_stored_again_and_again"
 SLOW_WRITE = S3 + "a_slow_write_is_not_repeated_but_the_next_goes_to_another_node"
 
@@ -44,13 +45,13 @@ MUTANTS = [
     mutant(
         "hung-save-keeps-turn",
         "A save that is overdue gives its turn up",
-        FLEET + "no_job_keeps_a_turn[hangs in its save]",
+        PASSED_ON,
         (GRANTS, "self.workers), age_s)", "self.workers), 0.0)"),
     ),
     mutant(
         "unused-turn-kept",
         "So does a job that reaches no boundary",
-        FLEET + "no_job_keeps_a_turn[reaches no boundary]",
+        PASSED_ON,
         (GRANTS, " and now - self.granted_at < BEGIN_WITHIN_S", ""),
     ),
     mutant(
