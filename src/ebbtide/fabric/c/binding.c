@@ -8,9 +8,30 @@
 enum { BUCKETS = 1021 };
 static struct binding* _Atomic buckets[BUCKETS];
 
+struct search {
+    uintptr_t address;
+    struct link_map* found;
+};
+
+static int search_object(struct dl_phdr_info* object, size_t size, void* data) {
+    struct search* search = data;
+    const void* dynamic_section = NULL;
+    bool is_within = false;
+    for (const ElfW(Phdr)* part = object->dlpi_phdr; part < object->dlpi_phdr + object->dlpi_phnum; part++) {
+        uintptr_t start = object->dlpi_addr + part->p_vaddr;
+        if (part->p_type == PT_DYNAMIC) dynamic_section = (void*)start;
+        is_within |= part->p_type == PT_LOAD && search->address - start < part->p_memsz;
+    }
+    for (struct link_map* map = _r_debug.r_map; is_within && map; map = map->l_next)
+        if (map->l_ld == dynamic_section) search->found = map;
+    return is_within;
+}
+
+/* `dladdr` would also search the object's symbols, which is slow in a large library. */
 static struct link_map* object_at(const void* address) {
-    struct link_map* object;
-    return address && dladdr1(address, &(Dl_info){0}, (void**)&object, RTLD_DL_LINKMAP) ? object : NULL;
+    struct search search = {(uintptr_t)address};
+    dl_iterate_phdr(search_object, &search);
+    return search.found;
 }
 
 /* Looks in the object and in the libraries that it needs. */
