@@ -26,9 +26,9 @@ _FAULTS = {
 class Waiting(Struct, frozen=True):
     """How a rank waits for a message: it polls for `spin_s`, and then sleeps."""
 
-    spin_s: float = 0.02  # right for a core that the job has to itself; about 0.1 ms suits a shared core
+    spin_s: float = 0.02  # right for a core that the job has to itself; about 30 us suits a shared core
     crowded: bool = False  # other ranks share its core, so it yields between polls
-    shared: bool = False  # other jobs could use the core, so it polls only where that has paid; implies `crowded`
+    shared: bool = False  # other jobs could use the core, so it also sleeps in loops of tests; implies `crowded`
 
 
 class _Saved(Struct):

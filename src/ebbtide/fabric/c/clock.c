@@ -17,7 +17,7 @@ enum {
     NETWORK_BITS_PER_NS = 10,
     SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
-    TESTS_TURN_NS = MICROSECOND,
+    LOOPS_TURN_NS = MICROSECOND, TRUSTED_LOOPS_TURN_NS = 4 * MICROSECOND,
     SHORTEST_SLEEP_NS = 50 * MICROSECOND, /* the kernel's usual timer slack */
     COLD_NS = 200 * MICROSECOND, /* of work after a wait, in which a rank refills the caches that others have taken */
     LONGEST_DOZING_TURN_NS = 500 * MICROSECOND,
@@ -28,6 +28,9 @@ enum {
 static PER_THREAD struct {
     int64_t wall_ns, cpu_ns; /* at the thread's last entry or exit */
     int64_t turn_ns;         /* an absence shorter than this is part of a wait */
+    int64_t yielded_ns;      /* since then */
+    enum visit visit;        /* its last */
+    bool is_in_a_tight_loop;
     int64_t cold_ns;         /* what is left of COLD_NS since its last wait */
     int64_t reading_ns, read_at_ns, credit;
     int64_t awake_ns[2]; /* the processor time that the program has used since its last sleep, and before that one */
@@ -52,7 +55,7 @@ enum activity { PROGRAM, LIBRARY, WAIT };
  * lap is assumed. The corrections fall on the library's laps, and on long ones, where they matter least. */
 static struct lap end_lap(enum activity activity) {
     int64_t time_ns = now_ns(), wall_ns = time_ns - thread.wall_ns;
-    int64_t cpu_ns = activity == WAIT && settings.crowded ? smaller(wall_ns, YIELD_NS) : wall_ns;
+    int64_t cpu_ns = activity == WAIT && settings.company ? smaller(wall_ns, YIELD_NS) : wall_ns;
     if (activity == PROGRAM ? wall_ns >= SHORTEST_SLEEP_NS : time_ns - thread.read_at_ns >= SHORT_LAP_NS) {
         int64_t reading_ns = read_clock(CLOCK_THREAD_CPUTIME_ID);
         if (reading_ns < thread.reading_ns) thread.cpu_ns = 0; /* a restored thread starts again from zero */
@@ -146,36 +149,46 @@ static bool dozes(struct lap lap) {
     return larger(thread.awake_ns[0], thread.awake_ns[1]) < LONGEST_DOZING_TURN_NS;
 }
 
-int64_t clock_enter(void) {
+struct absence clock_enter(void) {
     static void* last_thread;
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap(PROGRAM);
-    bool is_dozing = dozes(lap) && thread.turn_ns == TESTS_TURN_NS;
-    thread.credit = smaller(thread.credit + (lap.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
+    struct absence absence = {lap.wall_ns, smaller(lap.cpu_ns, lap.wall_ns - thread.yielded_ns)};
+    thread.yielded_ns = 0;
+    bool is_dozing = dozes(lap) && thread.visit >= LOOPS_POLL;
+    thread.credit = smaller(thread.credit + (absence.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
     bool is_short = (thread.credit >= 0 || is_known_to_wait()) && lap.cpu_ns < LONGEST_INTERRUPT_NS;
     if (thread.turn_ns && (is_dozing || is_short)) {
         if (is_short) thread.credit = larger(thread.credit, 0);
         count_wait(lap);
-        return 0;
+        return absence;
     }
     thread.credit = 0;
     int64_t cold_ns = smaller(lap.cpu_ns, thread.cold_ns);
     thread.cold_ns -= cold_ns;
     count_work(lap, segment ? cold_ns * segment->cold_percent / 100 : 0);
-    return lap.cpu_ns;
+    absence.was_work = lap.cpu_ns;
+    return absence;
 }
 
 /* A program may do a little work between two tests, so a loop of them is a wait only if it is tight, or sleeps. */
-int64_t clock_leave(bool waited) {
-    struct lap lap = end_lap(waited ? WAIT : LIBRARY);
-    if (waited) count_wait(lap);
-    else count_library(lap.cpu_ns);
-    thread.turn_ns = !waited || has_news() ? 0 : test_depth ? TESTS_TURN_NS : TURN_NS;
-    return thread.wall_ns;
+int64_t clock_leave(enum visit visit) {
+    static const int64_t turns_ns[] = {0, TURN_NS, LOOPS_TURN_NS, TRUSTED_LOOPS_TURN_NS};
+    struct lap lap = end_lap(visit == PLAIN_CALL ? LIBRARY : WAIT);
+    if (visit == PLAIN_CALL) count_library(lap.cpu_ns);
+    else count_wait(lap);
+    thread.visit = visit;
+    thread.is_in_a_tight_loop = is_loop_tight();
+    thread.turn_ns = has_news() ? 0 : turns_ns[visit];
+    return lap.wall_ns;
 }
 
-void clock_return(void) { thread.turn_ns = 0; }
+void clock_return(void) {
+    if (!thread.is_in_a_tight_loop) thread.turn_ns = 0;
+}
+
+void clock_yield(int64_t wall_ns) { thread.yielded_ns += wall_ns; }
 
 void clock_attach(void) { advance(0); }
 

@@ -10,7 +10,7 @@ bool ebbtide_send(int to, uint64_t tag, char* bytes, int64_t size, bool copies) 
     clock_enter();
     post_send((struct transfer){DIRECT, to, bytes, size, copies ? FI_INJECT : 0, .tag = tag});
     bool is_left_over = has_outgoing(to);
-    clock_leave(false);
+    clock_leave(PLAIN_CALL);
     unlock();
     return is_left_over;
 }
@@ -22,7 +22,7 @@ bool ebbtide_expect(int from, uint64_t tag, char* room, int64_t size, bool polls
     post_receive((struct transfer){DIRECT, from, room, size, .tag = tag});
     if (polls && open_direct_receives) progress();
     bool are_full = !open_direct_receives;
-    clock_leave(false);
+    clock_leave(PLAIN_CALL);
     unlock();
     return are_full;
 }
@@ -36,7 +36,7 @@ static void wait_while(bool (*must_wait)(int peer), int peer) {
         if (is_mpis_turn) ebbtide_serve_mpi();
         lock();
     }
-    clock_leave(false);
+    clock_leave(PLAIN_CALL);
     unlock();
 }
 

@@ -8,6 +8,7 @@ enum { VERSION = 1, MAX_RANKS = 2048, MAX_CPUS = 512, CONTROL_FD = 900, PMI_FD =
 enum { KEY_BYTES = 32, CACHE_LINE = 64, RING_BYTES = 512 << 10 };
 enum order_kind { WELCOME = 1, ATTACH, DRAIN, SET };
 enum report_kind { JOINED = 1, DETACHED, BROKEN, LEFT };
+enum company { ALONE, WITH_RANKS, WITH_JOBS };
 enum link_fault { CUT, FORGED, UNREACHABLE };
 
 struct counters { /* ../events.py explains each one */
@@ -18,7 +19,7 @@ struct counters { /* ../events.py explains each one */
 struct settings {
     int32_t rank, ranks;
     uint32_t generation; /* which of the rank's MPI programs this is; only programs of one generation talk */
-    uint32_t spin_us, crowded;
+    uint32_t spin_us, company;
 };
 
 struct order {
@@ -51,6 +52,12 @@ struct seat { /* a CPU, as roaming.c sees it */
     _Atomic int32_t last_started;
 };
 
+/* Whose ordinary messages a sleeper can use, as sets of `sender_bit`s. Both are empty if any message may serve. */
+struct interest {
+    _Atomic uint64_t any_of; /* each of these senders wakes it. HAS_INTEREST is set here */
+    _Atomic uint64_t all_of; /* and so does the last of these */
+};
+
 /* One rank's part of the segment, other than its ring. All zeros is a closed box. */
 struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t head; /* where the next record goes; plus 1 if the box is open */
@@ -59,6 +66,7 @@ struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t tail;
     _Alignas(CACHE_LINE) _Atomic uint32_t asleep;
     _Atomic uint64_t bell; /* the address of the socket that wakes the rank, if it sleeps on sockets */
+    struct interest interest; /* while it sleeps */
     _Alignas(CACHE_LINE) _Atomic int64_t core_clock_ns; /* clock.c explains these three */
     _Atomic int64_t allowed_work_ns;
     struct gap gaps[GAPS];

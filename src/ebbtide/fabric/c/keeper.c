@@ -21,7 +21,8 @@ enum { FAILURE_STATUS = 70, STACK_BYTES = 256 << 10, PROGRAMS_DESCRIPTORS = 1024
 enum { SOONEST_ALARM = MILLISECOND, LATEST_ALARM = 16 * MILLISECOND };
 
 struct settings settings;
-int job_ranks;
+int job_rank, job_ranks;
+uint32_t job_generation;
 _Atomic bool is_joined;
 static pthread_t keeper;
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, turnstile = PTHREAD_MUTEX_INITIALIZER;
@@ -176,7 +177,7 @@ static void* keep(void* unused) {
         if (sources[ORDERS].revents) obey();
         if (is_leaving) leave_placement();
         assist();
-        clock_leave(false); /* so that this thread's time does not pass for the program's */
+        clock_leave(PLAIN_CALL); /* so that this thread's time does not pass for the program's */
         if ((is_draining || is_leaving) && !has_links() && !has_handshakes()) {
             close_everything();
             report(is_leaving ? LEFT : DETACHED, drain_serial, 0, 0);
@@ -241,7 +242,9 @@ void join_job(void) {
     do receive_order(&order, NULL);
     while (order.kind != WELCOME); /* any other was meant for the rank's last MPI program */
     settings = order.settings;
+    job_rank = settings.rank;
     job_ranks = settings.ranks;
+    job_generation = settings.generation;
     own->counters = order.counters;
     is_joined = true;
     make_room_for_sockets();

@@ -15,7 +15,8 @@
 struct record_head {
     uint32_t size, inverted_size; /* a damaged size would else have the reader wait for bytes that never come */
 };
-enum { LARGEST_TEXT = 128 << 10, FRAMING = sizeof(struct record_head) + TAG_BYTES, ENDS = 2, EVENTS = 64 };
+enum { LARGEST_TEXT = 128 << 10, PIECE = 32 << 10, FRAMING = sizeof(struct record_head) + TAG_BYTES };
+enum { ENDS = 2, EVENTS = 64 };
 
 /* A link holds a buffer only while a record is partly sent or read, so an idle link costs little. */
 struct buffer {
@@ -115,10 +116,14 @@ static void send_record(struct link* link, const struct iovec parts[2]) {
     send_unsent(link);
 }
 
+/* A message that would fit in one record goes in several, so that its receiver opens one while we seal the next.
+ * That costs more system calls, which is wrong where other jobs could use the time. */
 int64_t link_put(int peer, const struct iovec parts[2]) {
     struct link* link = links[peer];
     if (link->is_ending || !can_send(link)) return 0;
-    struct iovec taken[2] = {parts[0], {parts[1].iov_base, smaller(parts[1].iov_len, LARGEST_TEXT - parts[0].iov_len)}};
+    int64_t body = smaller(parts[1].iov_len, LARGEST_TEXT - parts[0].iov_len);
+    bool is_in_pieces = body == (int64_t)parts[1].iov_len && body > PIECE * 3 / 2 && settings.company != WITH_JOBS;
+    struct iovec taken[2] = {parts[0], {parts[1].iov_base, is_in_pieces ? PIECE : body}};
     send_record(link, taken);
     return taken[0].iov_len + taken[1].iov_len;
 }

@@ -68,7 +68,7 @@ static void move_to(int cpu) {
     unlock();
     syscall(SYS_sched_setaffinity, 0, sizeof only, &only, UNSTOPPED);
     lock();
-    clock_leave(false);
+    clock_leave(PLAIN_CALL);
 }
 
 void ebbtide_roam(int sender) {

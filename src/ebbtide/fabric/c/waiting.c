@@ -26,7 +26,7 @@ enum {
 
 static struct {
     int64_t polls, polls_at_nap;
-    int64_t began_ns, lasted_ns;
+    int64_t lasted_ns;
     bool is_announced;
 } wait;
 static int mpi_polls_due;
@@ -73,14 +73,17 @@ void wake(struct box* box) {
 
 /* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock.
  * ../waiting_threads.py knows a nap by the arguments of these two system calls. */
-static bool nap(int64_t nanoseconds) {
+static bool nap(int64_t nanoseconds, int64_t idle_ns, struct interest interest) {
     struct timespec time = {0, nanoseconds};
     struct box* box = own;
+    box->interest.all_of = interest.all_of;
+    box->interest.any_of = interest.any_of;
     box->asleep = link_poller >= 0 ? ON_SOCKETS : ON_FUTEX;
-    bool has_moved = progress();
+    if (!is_inbox_empty()) box->interest.any_of = 0; /* a useful record may lie behind one that is not yet stamped */
+    bool has_moved = progress_within_machine();
     if (!has_moved && !has_news() && !is_lock_wanted()) {
         box->counters.awaited = awaited_receive().peer;
-        box->counters.idle_ns = wait.polls ? wait.lasted_ns : 0;
+        box->counters.idle_ns = idle_ns;
         is_napping = true;
         if (link_poller < 0) syscall(SYS_futex, &box->asleep, FUTEX_WAIT, ON_FUTEX, &time, NULL, UNSTOPPED);
         else if (box->asleep) ppoll(&(struct pollfd){link_poller, POLLIN}, 1, &time, NULL);
@@ -88,12 +91,17 @@ static bool nap(int64_t nanoseconds) {
         box->counters.idle_ns = 0; /* MPI may end the wait for a reason of its own, and we would not hear of that */
     }
     box->asleep = AWAKE;
+    atomic_store_explicit(&box->interest.any_of, 0, memory_order_relaxed);
     return has_moved || progress();
 }
 
 /* MPICH yields after every poll of a wait, even the one that ends it. That triples the switches between ranks. */
 EXPORT int sched_yield(void) {
-    if (!skips_yield) return syscall(SYS_sched_yield);
+    if (!skips_yield) {
+        int64_t began_ns = now_ns();
+        syscall(SYS_sched_yield);
+        clock_yield(now_ns() - began_ns);
+    }
     skips_yield = false;
     return 0;
 }
@@ -117,26 +125,40 @@ static bool yield(void) {
     return has_moved;
 }
 
-/* What follows a poll that found nothing. Returns whether any byte has moved since. */
-static bool rest(bool is_in_mpi, bool is_repeated) {
-    static unsigned tests;
-    if (test_depth || is_repeated) {
-        end_wait();
-        return settings.crowded && ++tests % TESTS_A_YIELD == 0 && yield();
-    }
+static int64_t nap_length_ns(int64_t lasted_ns, int64_t shortest_ns) {
+    int64_t nap_ns = larger(lasted_ns / 4, shortest_ns);
+    if (is_threaded) nap_ns = smaller(nap_ns, larger(LONGEST_THREADED_NAP, lasted_ns / THREADED_NAP_PARTS));
+    return smaller(nap_ns, LONGEST_NAP);
+}
+
+static int64_t spin_ns(void) { return segment ? (int64_t)settings.spin_us * MICROSECOND : 0; }
+
+/* These two follow a poll that found nothing, and return whether any byte has moved since. */
+static bool rest_in_a_loop(void) {
+    static unsigned turns;
+    bool is_shared = settings.company == WITH_JOBS; /* where a yield may cost a whole slice, and put off the nap */
+    if (!settings.company || ++turns % (is_shared ? POLLS_BEFORE_NAP : TESTS_A_YIELD)) return false;
+    if (!is_shared || !is_loop_trusted()) return yield();
+    if (loop_lasted_ns() < spin_ns()) return false;
+    int64_t began_ns = now_ns();
+    /* The loop may end by itself, so the rank is never shown as idle for long enough to be taken for blocked. */
+    bool has_moved = nap(nap_length_ns(loop_lasted_ns(), SHORTEST_CROWDED_NAP), 1, (struct interest){0});
+    note_loop_sleep(now_ns() - began_ns);
+    return has_moved;
+}
+
+static bool rest_in_a_wait(bool is_in_mpi) {
     if (wait.polls++ == 0) {
         wait.polls_at_nap = wait.lasted_ns = wait.is_announced = 0;
         return false;
     }
     if (wait.polls == 2) own->counters.waits++;
-    bool has_spun = !segment || wait.lasted_ns >= (int64_t)settings.spin_us * MICROSECOND;
-    if (!has_spun) return (settings.crowded || wait.polls % POLLS_A_YIELD == 0) && yield();
+    if (wait.lasted_ns < spin_ns()) return (settings.company || wait.polls % POLLS_A_YIELD == 0) && yield();
     if ((is_in_mpi || wait.polls_at_nap) && wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
     wait.polls_at_nap = wait.polls;
-    int64_t in_mpi_ns = settings.crowded ? SHORTEST_CROWDED_NAP : SHORTEST_NAP;
-    int64_t nap_ns = larger(wait.lasted_ns / 4, is_in_mpi ? in_mpi_ns : SHORTEST_NAP_WITHOUT_MPI);
-    if (is_threaded) nap_ns = smaller(nap_ns, larger(LONGEST_THREADED_NAP, wait.lasted_ns / THREADED_NAP_PARTS));
-    if (nap(smaller(nap_ns, LONGEST_NAP))) return true;
+    int64_t in_mpi_ns = settings.company ? SHORTEST_CROWDED_NAP : SHORTEST_NAP;
+    int64_t nap_ns = nap_length_ns(wait.lasted_ns, is_in_mpi ? in_mpi_ns : SHORTEST_NAP_WITHOUT_MPI);
+    if (nap(nap_ns, wait.lasted_ns, is_threaded ? (struct interest){0} : current_interest())) return true;
     if (!is_in_mpi) mpi_polls_due = 1;
     skips_yield = false; /* a thread that has not called us yet may be waiting for MPICH's lock */
     if (wait.lasted_ns > IDLE_NS && !wait.is_announced) wait.is_announced = announces_idle = true;
@@ -144,18 +166,30 @@ static bool rest(bool is_in_mpi, bool is_repeated) {
 }
 
 static void take_turn(bool is_in_mpi) {
-    bool is_repeated = has_returned && wait.polls; /* a loop of calls that find nothing is like one of tests */
-    if (has_returned) {
-        atomic_store_explicit(&has_returned, false, memory_order_relaxed);
-        end_wait();
-    }
-    if (clock_enter() && !open_direct_receives) end_wait(); /* a direct wait needs no inferring */
+    static bool was_fruitless;
+    bool is_a_new_call = has_returned, is_looping = test_depth || (is_a_new_call && was_fruitless);
+    if (is_a_new_call) atomic_store_explicit(&has_returned, false, memory_order_relaxed);
+    struct absence absence = clock_enter();
+    note_loop_absence(absence.cpu_ns);
     skips_yield = is_in_mpi && !is_threaded && !test_depth;
-    bool is_fruitless = !has_news() && !progress() && !(is_in_mpi && has_mpich_served_itself());
-    if (!is_fruitless || rest(is_in_mpi, is_repeated)) end_wait();
-    int64_t time_ns = clock_leave(is_fruitless);
-    if (wait.polls == 1) wait.began_ns = time_ns;
-    wait.lasted_ns = time_ns - wait.began_ns;
+    /* Within a wait on a crowded core, each yield and each nap ends with a poll of the sockets. */
+    bool is_resting = settings.company && wait.polls && !is_a_new_call && !is_looping && !absence.was_work;
+    was_fruitless = !has_news() && !(is_resting ? progress_within_machine() : progress());
+    bool has_served_itself = was_fruitless && is_in_mpi && has_mpich_served_itself();
+    /* A direct wait needs no inferring. */
+    if (is_a_new_call || is_looping || has_served_itself || (absence.was_work && !open_direct_receives)) end_wait();
+    enum visit visit = !was_fruitless ? PLAIN_CALL : !is_looping ? WAITING_POLL : LOOPS_POLL;
+    if (has_served_itself) visit = PLAIN_CALL;
+    if (was_fruitless && is_loop_trusted() && !wait.polls) visit = TRUSTED_LOOPS_POLL;
+    if (was_fruitless && (is_looping ? rest_in_a_loop() : !has_served_itself && rest_in_a_wait(is_in_mpi))) was_fruitless = false;
+    int64_t wall_ns = absence.wall_ns + clock_leave(visit);
+    if (wait.polls > 1) wait.lasted_ns += wall_ns;
+    if (!was_fruitless) {
+        end_wait();
+        note_loop_news();
+    } else if (is_looping) {
+        note_loop_turn(wall_ns);
+    }
 }
 
 void poll_or_rest(void) { take_turn(true); }
