@@ -13,7 +13,7 @@ from msgspec.structs import astuple
 from ebbtide.fabric.events import Counters
 
 VERSION = 1
-MAX_RANKS, MAX_CPUS = 2048, 512
+MAX_RANKS = 2048
 CONTROL_FD, PMI_FD = 900, 901  # in the rank; above what programs use, and under the usual limit of 1,024
 
 
@@ -31,14 +31,6 @@ class ReportKind(IntEnum):
     LEFT = 4
 
 
-class Company(IntEnum):
-    """Who else wants a rank's core. The libraries of earlier releases take `JOBS` for `RANKS`."""
-
-    NONE = 0
-    RANKS = 1  # of its own job
-    JOBS = 2
-
-
 COUNTERS = struct.Struct("=13q")
 _COUNTS = 7  # the counters after these are nanoseconds
 
@@ -53,7 +45,7 @@ PLACE = struct.Struct("=3i2H16s")  # box, its worker's first box, node, address 
 BOXES_AT, BOX_BYTES = 68 << 10, 1 << 10
 RINGS_AT, RING_BYTES = BOXES_AT + MAX_RANKS * BOX_BYTES, 512 << 10
 # Within a box:
-ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, HOME_AT, SEAT_AT, PARTNERS_AT = 200, 512, 520, 624, 640, 768
+ALLOWED_WORK_AT, IS_LIVE_AT, COUNTERS_AT, PARTNERS_AT = 200, 512, 520, 768
 
 
 def unpack_counters(data: bytes) -> Counters:

@@ -9,7 +9,7 @@ import secrets
 import socket
 import struct
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -91,14 +91,6 @@ class Segment:
     def allow_work(self, rank: int, work_s: float) -> None:
         with memoryview(self._memory).cast("q") as words:
             words[(self._box_at(rank) + formats.ALLOWED_WORK_AT) // words.itemsize] = round(work_s * 1e9)
-
-    def let_roam(self, ranks: Iterable[int], cpu: int, may_roam: bool) -> None:
-        """Opens or closes a worker's CPU to the job's other ranks, and theirs to these, which are its own."""
-        if cpu < formats.MAX_CPUS:
-            with memoryview(self._memory).cast("I") as words:
-                words[(formats.BOXES_AT + cpu * formats.BOX_BYTES + formats.SEAT_AT) // words.itemsize] = may_roam
-                for rank in self._boxes.keys() & ranks:
-                    words[(self._box_at(rank) + formats.HOME_AT) // words.itemsize] = cpu + 1 if may_roam else 0
 
     def take_partners(self, rank: int) -> set[int]:
         start, size = self._box_at(rank) + formats.PARTNERS_AT, formats.MAX_RANKS // 8

@@ -10,11 +10,12 @@ from msgspec import Struct
 
 from ebbtide.fabric import formats
 from ebbtide.fabric.events import Broken, Counters, Detached, Event, Fence, Joined, Left, LinkFault, Unsupported
-from ebbtide.fabric.formats import Company, OrderKind, ReportKind
+from ebbtide.fabric.formats import OrderKind, ReportKind
 from ebbtide.fabric.placement import CREDENTIALS, Segment
 from ebbtide.fabric.pmi import Pmi
 
 _READ_BYTES = 1 << 16
+_WITH_JOBS = 2  # of `enum company`. The libraries of earlier releases take it for a crowded core
 _SUPPORTED = "Build it against the shared library of MPICH or of Open MPI"
 _FAULTS = {
     LinkFault.CUT: "lost its link to",
@@ -219,7 +220,7 @@ class Port:
         if not state.is_joined:
             return  # the welcome will carry the settings
         identity = formats.VERSION, kind, self._serial, self.rank, self._ranks, state.generation
-        company = Company.JOBS if self._waiting.shared else Company.RANKS if self._waiting.crowded else Company.NONE
+        company = _WITH_JOBS if self._waiting.shared else int(self._waiting.crowded)
         waiting = round(self._waiting.spin_s * 1e6), company
         order = formats.ORDER.pack(*identity, *waiting, key, formats.pack_counters(state.counters))
         socket.send_fds(self._control, [order], descriptors)

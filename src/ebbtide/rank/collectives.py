@@ -17,7 +17,7 @@ from ebbtide.job import buffers, reductions, values
 from ebbtide.job.api import Array, Group, JobError, Op, when
 from ebbtide.job.reductions import REDUCTIONS
 from ebbtide.rank.hook import Hook
-from ebbtide.rank.native import FLOAT_REDUCTIONS, library
+from ebbtide.rank.native import FLOAT_REDUCTIONS
 from ebbtide.rank.point_to_point import SHORT_BYTES, PointToPoint
 from ebbtide.rank.trees import pack_numbers, relays, upward_tree
 from ebbtide.rank.wire import ANSWER, ANY_RANK, COLLECTED, ROUND, Wire, mismatch
@@ -121,7 +121,6 @@ class Collectives(PointToPoint):
             for relay, its_due in branches.items():
                 wire.post(its_due, answer, relay, ANSWER)
             wire.complete(branches)
-        library().ebbtide_roam(ANY_RANK)
         if wire.is_world:
             self._hook.next_phase()
 

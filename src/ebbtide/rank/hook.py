@@ -51,8 +51,7 @@ class Hook:
         self.iteration = -1
         self.shared = native.shared()
         self.has_begun = False
-        self._placed: tuple[bytes, ...] = ()  # as in `Step`
-        self.places: tuple[bytes, ...] = ()  # the tiers of those that an answer follows
+        self.places: tuple[bytes, ...] = ()  # as in `Step`: the tiers that an answer follows
         # By the number of each wire: the function that describes a wait for a block's message with a tag.
         self.describers: dict[int, Callable[[int, int], Waiting]] = {}
         self.next_wire = 0  # above the number of every wire that this rank has had
@@ -66,9 +65,7 @@ class Hook:
         self._seconds, self._phase = [0.0] * MAX_PHASES, 0
 
     def follow_places(self, places: tuple[bytes, bytes] | None) -> None:
-        """Where blocks roam, a worker's first could hold the answer for its others while a visitor has the core."""
-        self._placed = places or self._placed
-        self.places = self._placed[:1] if native.library().ebbtide_may_roam() else self._placed
+        self.places = places or self.places
 
     def begin(self, iteration: int) -> None:
         if self.has_begun:

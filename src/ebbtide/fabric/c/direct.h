@@ -15,8 +15,5 @@ EXPORT bool ebbtide_expect(int from, uint64_t tag, char* room, int64_t size, boo
 EXPORT void ebbtide_await(void);
 EXPORT void ebbtide_put_back(int from, uint64_t tag, char* bytes, int64_t size); /* for the next receive */
 
-/* The block is about to compute, with a message from this rank, or from any if it is -1. It may change CPUs first. */
-EXPORT void ebbtide_roam(int sender);
-
 /* MPI moves the job's own messages only within its calls, so a wait here calls this whenever MPI may have work. */
 extern EXPORT void (*ebbtide_serve_mpi)(void);

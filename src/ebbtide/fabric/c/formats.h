@@ -4,7 +4,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-enum { VERSION = 1, MAX_RANKS = 2048, MAX_CPUS = 512, CONTROL_FD = 900, PMI_FD = 901 };
+enum { VERSION = 1, MAX_RANKS = 2048, CONTROL_FD = 900, PMI_FD = 901 };
 enum { KEY_BYTES = 32, CACHE_LINE = 64, RING_BYTES = 512 << 10 };
 enum order_kind { WELCOME = 1, ATTACH, DRAIN, SET };
 enum report_kind { JOINED = 1, DETACHED, BROKEN, LEFT };
@@ -46,12 +46,6 @@ struct place {
 enum { GAPS = 3 };
 struct gap { _Atomic int64_t start_ns, end_ns; };
 
-struct seat { /* a CPU, as roaming.c sees it */
-    _Atomic uint32_t is_open; /* its worker has it for this job alone */
-    _Atomic uint32_t starts;  /* how often a block has gone on there after a message */
-    _Atomic int32_t last_started;
-};
-
 /* Whose ordinary messages a sleeper can use, as sets of `sender_bit`s. Both are empty if any message may serve. */
 struct interest {
     _Atomic uint64_t any_of; /* each of these senders wakes it. HAS_INTEREST is set here */
@@ -73,9 +67,7 @@ struct box {
     _Alignas(CACHE_LINE) _Atomic uint64_t waiters[MAX_RANKS / 64]; /* the boxes of ranks that could not write here */
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
-    _Atomic uint32_t home;                 /* its worker's CPU plus 1, if the rank may roam */
-    uint32_t unused[2];                    /* the saved ranks of an earlier release still write here */
-    _Alignas(CACHE_LINE) struct seat seat; /* of the CPU that has this box's number */
+    uint32_t unused[8]; /* the saved ranks of earlier releases still use these */
     _Alignas(256) uint64_t partners[MAX_RANKS / 64];
 };
 
@@ -83,12 +75,11 @@ struct segment {
     uint32_t version, box_count, cold_percent, patience_ms;
     uint64_t salt;
     _Alignas(CACHE_LINE) struct place places[MAX_RANKS];
-    _Alignas(CACHE_LINE) _Atomic uint64_t idle_cpus[MAX_CPUS / 64];
     _Alignas(4096) struct box boxes[MAX_RANKS];
     char rings[][RING_BYTES];
 };
 
 _Static_assert(sizeof(struct box) == 1024 && offsetof(struct box, is_live) == 512, "formats.py relies on this");
 _Static_assert(offsetof(struct box, allowed_work_ns) == 200, "formats.py relies on this");
-_Static_assert(offsetof(struct box, home) == 624 && offsetof(struct box, seat) == 640, "formats.py relies on this");
+_Static_assert(offsetof(struct box, partners) == 768, "formats.py relies on this");
 _Static_assert(offsetof(struct segment, boxes) == 68 << 10 && sizeof(struct order) == 168, "formats.py relies on this");

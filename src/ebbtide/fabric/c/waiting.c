@@ -116,13 +116,10 @@ EXPORT int usleep(useconds_t time) { return nanosleep(&(struct timespec){time / 
 
 /* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
 static bool yield(void) {
-    int64_t began_ns = now_ns();
     unlock();
     syscall(SYS_sched_yield);
     lock();
-    bool has_moved = progress();
-    note_yield(began_ns, !has_moved);
-    return has_moved;
+    return progress();
 }
 
 static int64_t nap_length_ns(int64_t lasted_ns, int64_t shortest_ns) {

@@ -90,7 +90,6 @@ static void receive(struct address from, void* room, int64_t size) {
         ebbtide_await();
         PyEval_RestoreThread(thread);
     }
-    if ((uint32_t)from.tag < ROUND) ebbtide_roam(from.block); /* within a round, others are waiting for this block */
 }
 
 static void receive_message(struct address from) {
@@ -286,7 +285,6 @@ FUNCTION(answer_float) {
             send_message(address_in(route, PyLong_AsLong(relay), ANSWER), bytes_of(due_to), body_of(&answer), true);
         Py_DecRef(relays);
     }
-    ebbtide_roam(ANY_RANK);
     if (answer.is_float64) return PyObject_CallFunction(shared->float64, "d", value_of(answer));
     return PyFloat_FromDouble(value_of(answer));
 }
