@@ -123,7 +123,8 @@ class Steered:
     def step(self, **trouble):
         solver = self.solver
         solver.step(**trouble)
-        situation = Situation(solver.now, solver.now, solver.limits, solver.size, self.asked, BOOT_S, self.memory)
+        facts = solver.now, solver.now, solver.limits, solver.size, self.asked, BOOT_S, self.memory
+        situation = Situation(*facts, ranks=solver.blocks)
         self.recommendation = recommendation = self.policy.decide(solver.model.load(), situation)
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
         assert all(

@@ -138,7 +138,7 @@ def test_a_job_that_always_computes_shares_only_if_it_has_spare_ranks(ranks):
 
 def test_a_job_on_the_edge_of_being_tight_does_not_flap():
     advised, kinds = Advised(ranks=32), []
-    for turn_s in np.geomspace(0.03, 0.001, 60):  # it waits ever more often, with a swing of 10%
+    for turn_s in np.geomspace(0.03, 0.001, 60).tolist():  # it waits ever more often, with a swing of 10%
         for swing in (0.95, 1.05) * 2:
             advised.load["turn_s"] = turn_s * swing
             kinds += [bool(one.sharing) for one in advised.run(5)]
