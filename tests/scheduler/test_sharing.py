@@ -218,15 +218,6 @@ def test_a_resumed_job_starts_though_its_room_does_not_divide_among_its_machines
     pool.until(lambda: job.size == 17)
 
 
-def test_a_job_that_crowds_one_machine_is_spread_though_it_has_no_slack_to_pay_for_the_move() -> None:
-    pool = Pool()
-    for number in range(6):
-        pool.lend(f"j{number}", 12, 7.0, fixed=SLOTS)
-    behind = pool.start("behind", SLOTS, slack_s=-20.0, pause_s=5.0)
-    behind.share(7.0)
-    pool.until(lambda: max(behind.members.values()) <= SLOTS / 2, within_s=30)
-
-
 def test_a_job_with_whole_cores_is_not_spread_over_small_gaps_to_free_its_machine() -> None:
     pool = Pool()
     krylov = pool.start("krylov", SLOTS)

@@ -38,6 +38,7 @@ LEVEL_EVERY_S = 3.0
 LEAST_CHANGE = 0.1  # of a job's need, for that to be recorded anew
 MOST_RECORDED = 50  # such changes in one pass, since each is a write to the record store
 MOST_LENDERS = 200  # jobs that begin to share in one pass, for the same reason
+CROWDED_FILL = 1.2  # a machine is added for a job on one that stays this full, if no other has room for a worker
 SHORT_FILL = 1.1  # a job whose machines are this much fuller than they should be is listed as waiting
 
 
@@ -115,6 +116,7 @@ class Allocator:
             plan.loads = occupancy.loads(tenants)
 
         held_back: set[str] = set()
+        crowded = {m for m, cores in occupancy.cores.items() if occupancy.planned[m] > CROWDED_FILL * cores}
         for tenant in (tenant for tenant in tenants if tenant.workers):
             is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant, ledger.machines))
             _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
@@ -122,6 +124,9 @@ class Allocator:
                 plan.waits.append(supply.explain(tenant, tenant.size, missing, 0.0, 0.0, "more for its workers"))
                 if missing and tenant.awaits_whole_cores and not tenant.demand.busy:
                     held_back.add(tenant.demand.job)
+            is_crowded, job = not (is_whole or crowded.isdisjoint(tenant.workers)), tenant.demand.job
+            if is_crowded and (self._provisioner.is_adding_for(job) or not any(occupancy.candidates(tenant, True))):
+                held_back.add(job)
             yield
 
         _blame_caps(plan, tenants, caps, match.queue.is_handing_over)

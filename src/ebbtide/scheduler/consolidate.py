@@ -124,11 +124,11 @@ def _can_be_emptied(
     """The first machines, of `idle` slots at most, whose workers all fit in the gaps that the others have."""
     if not candidates:
         return []
-    # Each worker's share, and how much of that must fit. One that shares may overfill a machine by half of itself.
+    # Each worker's share, and how much of that must fit. One that shares may overfill a machine a little.
     shares: dict[str, list[tuple[float, float]]] = {machine: [] for machine in candidates}
     for tenant in tenants:
         for machine in shares.keys() & tenant.workers.keys():
-            shares[machine] += [(tenant.wants, tenant.wants / (1 if tenant.whole else 2))] * tenant.workers[machine]
+            shares[machine] += [(tenant.wants, tenant.wants - tenant.leeway(supply.slots))] * tenant.workers[machine]
     planned = occupancy.planned.copy()
     cores = {machine.id: machine.slots for machine in supply.usable() if machine.id not in supply.slow}
     by_kind = {

@@ -35,7 +35,8 @@ class Leveller:
     ) -> None:
         """If the pool `has_surplus`, an empty machine is left so, unless another is overfull."""
         self._now, self._occupancy, self._history, self._costs = supply.now, occupancy, history, costs
-        self._shunned, self._has_surplus = supply.last_resort, has_surplus
+        self._has_surplus, self._slow = has_surplus, supply.slow
+        self._shunned = supply.last_resort  # those that are not slow may still relieve an overfull machine
         self._residents: dict[str, list[Tenant]] = {}  # that may make room for a job that spreads
 
     def run(self, tenants: Sequence[Tenant]) -> Work[None]:
@@ -70,7 +71,7 @@ class Leveller:
         limit = occupancy.limit(tenant, tenant.size)
         if max(workers.values()) <= limit * (1.0 if tenant.reasons else CONCENTRATED):
             return
-        others, moved = self._idlest(tenant, CHOICE + tenant.size // limit, takes_empty=False), False
+        others, moved = self._idlest(tenant, CHOICE + tenant.size // limit, is_pressed=False), False
         refused: set[str] = set()
         for source in [m for m, count in workers.items() if count > limit and m in occupancy.cores]:
             while workers[source] > limit and (target := self._target(tenant, others, limit, refused)):
@@ -84,7 +85,7 @@ class Leveller:
     def _exchange(self, tenant: Tenant, source: str, target: str) -> bool:
         """Moves a worker, and other jobs' the other way if it needs their room. Or changes nothing."""
         occupancy = self._occupancy
-        least = {m: min(occupancy.unplanned(m), 0.0) - tenant.wants / 2 for m in (source, target)}
+        least = {m: min(occupancy.unplanned(m), -tenant.leeway(occupancy.cores[m])) for m in (source, target)}
         self._move(tenant, source, target)
         back: list[Tenant] = []
         for other in sorted(self._residents.get(target, ()), key=lambda t: (not t.reasons, t.wants)):
@@ -115,7 +116,7 @@ class Leveller:
         is_pressed = any(self._is_overfull(tenant, machine) for machine in workers)
         if not (is_pressed or (may_level and not tenant.is_packed)):
             return
-        others = self._idlest(tenant, CHOICE, takes_empty=is_pressed)
+        others = self._idlest(tenant, CHOICE, is_pressed=is_pressed)
         limit = tenant.size if tenant.is_packed else occupancy.limit(tenant, tenant.size)
         first, targets = None, set[str]()
         while sources := [
@@ -123,7 +124,7 @@ class Leveller:
         ]:
             source = min(sources, key=occupancy.spare)
             is_overfull = self._is_overfull(tenant, source)
-            target = self._target(tenant, others, int(limit * (CONCENTRATED if is_overfull else 1)), (), is_overfull)
+            target = self._target(tenant, others, limit, (), is_overfull)
             if target is None or target == source:
                 break
             is_moving = bool(first or tenant.reasons)
@@ -145,28 +146,27 @@ class Leveller:
         occupancy = self._occupancy
         if machine not in occupancy.cores:
             return False
-        tolerance = max(OVERFULL_PART * occupancy.cores[machine], tenant.wants / 2)
+        tolerance = max(OVERFULL_PART * occupancy.cores[machine], tenant.leeway(occupancy.cores[machine]))
         return occupancy.unplanned(machine) < -(ROUNDING if tenant.awaits_whole_cores else tolerance)
 
     def _may_leave(self, tenant: Tenant, machine: str) -> bool:
-        """A job keeps a worker beside its coordinator."""
-        return machine in self._occupancy.cores and tenant.workers.get(machine, 0) > (
-            machine == tenant.demand.coordinator
-        )
+        """A job keeps a worker beside its coordinator, unless that machine is overfull."""
+        stays = machine == tenant.demand.coordinator and not self._is_overfull(tenant, machine)
+        return machine in self._occupancy.cores and tenant.workers.get(machine, 0) > stays
 
-    def _may_enter(self, tenant: Tenant, machine: str) -> bool:
+    def _may_enter(self, tenant: Tenant, machine: str, is_pressed: bool = False) -> bool:
         """A job with no spare ranks would wait for a slower machine, however idle that is."""
         is_fast = tenant.sharing.has_spare_ranks or self._costs.is_as_fast(machine, tenant.workers)
-        return is_fast and machine not in self._shunned
+        return is_fast and machine not in (self._slow if is_pressed else self._shunned)
 
-    def _idlest(self, tenant: Tenant, count: int, takes_empty: bool) -> list[str]:
+    def _idlest(self, tenant: Tenant, count: int, is_pressed: bool) -> list[str]:
         """Machines that the tenant could newly go to."""
         occupancy, workers = self._occupancy, tenant.workers
         occupancy.effort.spent += SEARCH + 4 * count + 2 * len(workers)
 
         def suits(machine: str) -> bool:
-            is_kept_empty = self._has_surplus and not takes_empty and occupancy.planned[machine] <= ROUNDING
-            return machine not in workers and not is_kept_empty and self._may_enter(tenant, machine)
+            is_kept_empty = self._has_surplus and not is_pressed and occupancy.planned[machine] <= ROUNDING
+            return machine not in workers and not is_kept_empty and self._may_enter(tenant, machine, is_pressed)
 
         groups = occupancy.vacancies(tenant.demand.arithmetic).groups(-1.0)
         return list(islice(filter(suits, chain.from_iterable(groups)), count))
@@ -179,15 +179,17 @@ class Leveller:
         fitting = (
             machine
             for machine in chain(workers, others)
-            if workers.get(machine, 0) < limit
-            and machine not in self._shunned
+            if (needs_room or workers.get(machine, 0) < limit)
+            and machine not in (self._slow if needs_room else self._shunned)
             and machine not in refused
             and occupancy.processes_that_fit(tenant, machine)
         )
 
-        def rank(machine: str) -> tuple[bool, bool, float]:
+        def rank(machine: str) -> tuple[bool, bool, bool, bool, float]:
             has_room = needs_room and occupancy.room(tenant, machine) > 0
-            return has_room, has_room and tenant.is_packed and machine in workers, occupancy.appeal(tenant, machine)
+            is_home = has_room and tenant.is_packed and machine in workers
+            is_spread = workers.get(machine, 0) < CONCENTRATED * limit
+            return has_room, machine not in self._shunned, is_spread, is_home, occupancy.appeal(tenant, machine)
 
         return max(fitting, key=rank, default=None)
 

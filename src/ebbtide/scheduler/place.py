@@ -253,7 +253,8 @@ class Placement:
         occupancy.divide(tenant, size)
         self._picker.thin_out(tenant, tenant.size - size, self._closed)
         for machine in filter(occupancy.cores.__contains__, before):
-            while machine in tenant.workers and occupancy.unplanned(machine) < least_free[machine] - tenant.wants / 2:
+            leeway = tenant.leeway(occupancy.cores[machine])
+            while machine in tenant.workers and occupancy.unplanned(machine) < least_free[machine] - leeway:
                 occupancy.shift(tenant, machine, -1)
         homeless = tenant.placeholder()
         if not self._fill_to(tenant, size):

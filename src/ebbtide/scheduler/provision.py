@@ -95,6 +95,9 @@ class Provisioner:
         """Whether the pool has enough cores in total, but in gaps too small for some job. It must not shrink then."""
         return bool(self._adding_for)
 
+    def is_adding_for(self, job: str) -> bool:
+        return job in self._adding_for
+
     def provision(
         self,
         plan: Plan,
@@ -109,7 +112,7 @@ class Provisioner:
         """Adds releases and launches to the plan. `empty` gives the reason for each closed machine that is empty.
 
         The machines in `leaving` are being emptied. Workers wait for `queued` cores, of which `stranded` are
-        urgent and have no room on any machine. The jobs in `held_back` share, and wait for whole cores.
+        urgent and have no room on any machine. The jobs in `held_back` share, and wait for whole cores or a gap.
         """
         now, ledger, slots, missing = supply.now, supply.ledger, supply.slots, need.missing()
         # If passes come seldom, the next may be too late.

@@ -6,6 +6,8 @@ import math
 from ebbtide.autoscale.policy import Sharing
 from ebbtide.scheduler.plan import ROUNDING, Demand, Stage
 
+MOST_LEEWAY = 0.1  # of a machine's cores
+
 
 class Tenant:
     """One job during a pass: where its workers are to be, and the cores that they get.
@@ -39,6 +41,10 @@ class Tenant:
         """Divides the cores of a job that shares among `size` workers."""
         size = max(size, 1)
         self.wants, self.uses = max(min(self.cores, size), ROUNDING) / size, self.sharing.use / size
+
+    def leeway(self, cores: int) -> float:
+        """How far one of its workers may overfill a machine of so many cores. Its job runs at that machine's pace."""
+        return 0.0 if self.whole else min(self.wants / 2, MOST_LEEWAY * cores)
 
     def placeholder(self) -> "Tenant":
         """A copy whose workers only reserve room for a job that waits. They are never granted."""
