@@ -1,5 +1,6 @@
 """Segments, PMI, what a port saves, and the build."""
 
+import graphlib
 import os
 import re
 import shutil
@@ -149,3 +150,16 @@ def test_our_declarations_are_those_of_libfabric(tmp_path):
 
     theirs = (f"rdma/{name}.h" for name in ("fabric", "fi_cm", "fi_errno", "fi_rma", "fi_tagged"))
     assert evaluate(ours) == evaluate(*theirs)
+
+
+def test_no_files_of_the_library_use_each_other_in_a_circle(tmp_path):
+    subprocess.run(["cc", "-D_GNU_SOURCE", "-w", "-c", *library.SOURCES.glob("*.c")], cwd=tmp_path, check=True)
+
+    def symbols(*options: object) -> set[str]:
+        return set(subprocess.check_output(["nm", "--format=just-symbols", *options], text=True).split())
+
+    defined = {path: symbols("--extern-only", "--defined-only", path) for path in tmp_path.glob("*.o")}
+    needed = {path: symbols("--undefined-only", path) for path in defined}
+    uses = {path.stem: {other.stem for other in defined if needed[path] & defined[other]} for path in defined}
+    assert "base" in uses["provider"]
+    graphlib.TopologicalSorter(uses).prepare()

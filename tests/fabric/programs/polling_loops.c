@@ -57,6 +57,7 @@ int main(int words, char** word) {
     *count = 0;
     MPI_Barrier(WORLD);
     MPI_Win_lock_all(0, window);
+    MPI_Barrier(WORLD); /* or rank 0 might wait for its lock until rank 1 has sent all */
     long slept = 0;
     for (int round = 1; round <= (IS("work") ? 3 : ROUNDS); round++) {
         long before = sleeps();

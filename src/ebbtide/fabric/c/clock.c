@@ -39,14 +39,11 @@ bool is_threaded;
 EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and calls; a Python job takes it off its processor time */
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
 
-static int64_t read_clock(clockid_t which) {
+static int64_t thread_cpu_ns(void) {
     struct timespec time;
-    if (which == CLOCK_MONOTONIC) clock_gettime(which, &time);
-    else syscall(SYS_clock_gettime, which, &time, UNSTOPPED);
+    syscall(SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, &time, UNSTOPPED);
     return time.tv_sec * SECOND + time.tv_nsec;
 }
-
-int64_t now_ns(void) { return read_clock(CLOCK_MONOTONIC); }
 
 struct lap { int64_t wall_ns, cpu_ns; };
 enum activity { PROGRAM, LIBRARY, WAIT };
@@ -57,7 +54,7 @@ static struct lap end_lap(enum activity activity) {
     int64_t time_ns = now_ns(), wall_ns = time_ns - thread.wall_ns;
     int64_t cpu_ns = activity == WAIT && settings.company ? smaller(wall_ns, YIELD_NS) : wall_ns;
     if (activity == PROGRAM ? wall_ns >= SHORTEST_SLEEP_NS : time_ns - thread.read_at_ns >= SHORT_LAP_NS) {
-        int64_t reading_ns = read_clock(CLOCK_THREAD_CPUTIME_ID);
+        int64_t reading_ns = thread_cpu_ns();
         if (reading_ns < thread.reading_ns) thread.cpu_ns = 0; /* a restored thread starts again from zero */
         cpu_ns = reading_ns - thread.cpu_ns;
         thread.reading_ns = reading_ns;
@@ -180,12 +177,14 @@ int64_t clock_leave(enum visit visit) {
     else count_wait(lap);
     thread.visit = visit;
     thread.is_in_a_tight_loop = is_loop_tight();
-    thread.turn_ns = has_news() ? 0 : turns_ns[visit];
+    thread.turn_ns = turns_ns[visit];
     return lap.wall_ns;
 }
 
+void clock_expect_work(void) { thread.turn_ns = 0; }
+
 void clock_return(void) {
-    if (!thread.is_in_a_tight_loop) thread.turn_ns = 0;
+    if (!thread.is_in_a_tight_loop) clock_expect_work();
 }
 
 void clock_yield(int64_t wall_ns) { thread.yielded_ns += wall_ns; }

@@ -8,86 +8,20 @@
 #include <poll.h>
 #include <pthread.h>
 #include <signal.h>
-#include <stdio.h>
-#include <stdlib.h>
 #include <string.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
-#include <sys/timerfd.h>
 #include <unistd.h>
 
-enum { FAILURE_STATUS = 70, STACK_BYTES = 256 << 10, PROGRAMS_DESCRIPTORS = 1024 };
-enum { SOONEST_ALARM = MILLISECOND, LATEST_ALARM = 16 * MILLISECOND };
+enum { STACK_BYTES = 256 << 10, PROGRAMS_DESCRIPTORS = 1024 };
+enum { LATEST_ALARM = 16 * MILLISECOND };
 
-struct settings settings;
-int job_rank, job_ranks;
-uint32_t job_generation;
-_Atomic bool is_joined;
 static pthread_t keeper;
-static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER, turnstile = PTHREAD_MUTEX_INITIALIZER;
-static _Atomic int lock_waiters;
-static int alarm_timer = -1; /* -1 while the rank is detached */
-static bool is_alarm_set, is_draining, has_said_farewell, is_leaving;
+static bool is_draining, has_said_farewell, is_leaving;
 static uint32_t drain_serial;
-static PER_THREAD volatile bool is_in_library, forks_in_library; /* the thread holds the lock, or waits for it */
-
-_Noreturn void die(int error, const char* what) {
-    dprintf(STDERR_FILENO, "ebbtide: rank %d: %s: %s\n", settings.rank, what, strerror(error));
-    _exit(FAILURE_STATUS);
-}
-
-void* allocate(size_t bytes) {
-    void* memory = malloc(bytes);
-    if (!memory) die(errno, "has no room for a message");
-    return memory;
-}
-
-void report(enum report_kind kind, int64_t first, int64_t second, int64_t third) {
-    struct report message = {VERSION, kind, {first, second, third}, own->counters};
-    while (send(CONTROL_FD, &message, sizeof message, MSG_NOSIGNAL) < 0)
-        if (errno != EINTR) die(errno, "cannot reach its worker");
-}
-
-/* The lock */
-
-/* A thread that polls would take the mutex again before a waiter has woken. The turnstile puts it behind the waiter. */
-static void wait_for_lock(bool wakes_sleeper) {
-    lock_waiters++;
-    if (wakes_sleeper) wake(own); /* only the keeper can be sure that the box stays mapped */
-    pthread_mutex_lock(&turnstile);
-    pthread_mutex_lock(&mutex);
-    pthread_mutex_unlock(&turnstile);
-    lock_waiters--;
-}
-
-void lock(void) {
-    if (is_in_library) die(EDEADLK, "a signal handler has called MPI while its thread was within MPI");
-    is_in_library = true;
-    if (lock_waiters || pthread_mutex_trylock(&mutex)) wait_for_lock(false);
-}
-
-void unlock(void) {
-    pthread_mutex_unlock(&mutex);
-    is_in_library = false;
-}
-
-bool is_lock_wanted(void) { return lock_waiters; }
 
 /* Orders */
-
-static void set_alarm(int64_t nanoseconds) {
-    if (is_alarm_set || alarm_timer < 0) return;
-    is_alarm_set = true;
-    timerfd_settime(alarm_timer, 0, &(struct itimerspec){.it_value = {0, nanoseconds}}, NULL);
-}
-
-void call_keeper(void) { set_alarm(SOONEST_ALARM); }
-
-void wake_keeper(void) {
-    is_alarm_set = false;
-    set_alarm(1);
-}
 
 /* Links take a while to end, and may outlast the next attach. They carry nothing new meanwhile. */
 static void leave_placement(void) {
@@ -97,8 +31,7 @@ static void leave_placement(void) {
 }
 
 static void attach(const unsigned char key[KEY_BYTES], int segment_descriptor, int listener) {
-    if (alarm_timer < 0) alarm_timer = timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC);
-    if (alarm_timer < 0) die(errno, "cannot make a timer");
+    alarm_open();
     inbox_open(segment_descriptor);
     close(segment_descriptor);
     clock_attach();
@@ -114,9 +47,7 @@ static void close_everything(void) {
     handshakes_close();
     links_close();
     inbox_forget();
-    if (alarm_timer >= 0) close(alarm_timer);
-    alarm_timer = -1;
-    is_alarm_set = false;
+    alarm_close();
 }
 
 /* An ATTACH brings two descriptors. The kernel closes them if there is no place for them here. */
@@ -172,7 +103,7 @@ static void* keep(void* unused) {
         unlock();
         poll(sources, SOURCES, -1);
         wait_for_lock(true);
-        if (sources[ALARM].revents && read(alarm_timer, &(uint64_t){0}, sizeof(uint64_t)) > 0) is_alarm_set = false;
+        if (sources[ALARM].revents) alarm_silence();
         if (sources[HANDSHAKES].revents) handshakes_poll();
         if (sources[ORDERS].revents) obey();
         if (is_leaving) leave_placement();
@@ -191,21 +122,11 @@ static void* keep(void* unused) {
 
 /* Joining and leaving */
 
-/* A signal handler may fork while its own thread holds the lock. */
-static void before_fork(void) {
-    if (!(forks_in_library = is_in_library)) lock();
-}
-
-static void after_fork(void) {
-    if (!forks_in_library) unlock();
-}
-
 static void after_fork_in_child(void) {
     close_everything();
     is_joined = false;
-    lock_waiters = 0;
-    pthread_mutex_init(&turnstile, NULL);
-    after_fork();
+    forget_lock_waiters();
+    unlock_after_fork();
 }
 
 /* A rank may need two sockets for each other rank, and those must not come out of the program's usual allowance. */
@@ -250,7 +171,7 @@ void join_job(void) {
     make_room_for_sockets();
     start_keeper();
     unlock();
-    if (is_first_session) pthread_atfork(before_fork, after_fork, after_fork_in_child);
+    if (is_first_session) pthread_atfork(lock_before_fork, unlock_after_fork, after_fork_in_child);
 }
 
 /* MPI has no more use for completions. */

@@ -35,7 +35,6 @@ struct link {
 };
 
 int link_poller = -1;
-static int bell = -1; /* a datagram socket, and no eventfd, since the tracer stops a rank at every write() */
 static struct link* links[MAX_RANKS];
 static int link_count, ending_count, awaiting_room_count;
 static struct buffer* spares;
@@ -172,7 +171,7 @@ bool links_poll(void) {
     for (int i = 0; i < count; i++) {
         struct link* link = events[i].data.ptr;
         if (!link) {
-            recv(bell, &(char){0}, 1, 0);
+            bell_silence();
             continue;
         }
         has_moved = true;
@@ -191,18 +190,11 @@ void link_adopt(int peer, int socket, void* sealer, void* opener, bool must_end)
     if (must_end) end_link(link);
 }
 
-void ring_bell(uint64_t address) { sendto(bell, "", 1, 0, (struct sockaddr*)&address, sizeof address); }
-
 void links_open(void) {
     if (link_poller >= 0) return;
     link_poller = epoll_create1(EPOLL_CLOEXEC);
-    bell = socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
-    uint64_t address; /* given only a family, the kernel picks a free abstract address, of eight bytes in all */
-    if (link_poller < 0 || bell < 0 || bind(bell, &(struct sockaddr){AF_UNIX}, sizeof(sa_family_t)) ||
-        getsockname(bell, (struct sockaddr*)&address, &(socklen_t){sizeof address}))
-        die(errno, "cannot open a socket");
-    own->bell = address;
-    watch_socket(link_poller, EPOLL_CTL_ADD, bell, EPOLLIN, NULL);
+    if (link_poller < 0) die(errno, "cannot open a socket");
+    watch_socket(link_poller, EPOLL_CTL_ADD, bell_open(), EPOLLIN, NULL);
 }
 
 void links_end(void) {
@@ -214,8 +206,8 @@ void links_end(void) {
 void links_close(void) {
     if (link_poller < 0) return;
     close(link_poller);
-    close(bell);
-    link_poller = bell = -1;
+    link_poller = -1;
+    bell_close();
     for (int peer = 0; peer < settings.ranks; peer++)
         if (links[peer]) remove_link(links[peer]);
     while (spares) free(borrow_buffer());

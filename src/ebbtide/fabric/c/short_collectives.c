@@ -67,7 +67,8 @@ static struct team* meet(const struct binding* mpi, int communicator) {
     if (is_inter || size < 2 || size > MOST_RANKS) size = 0;
     struct team* team = allocate(sizeof *team + size * sizeof *team->members);
     *team = (struct team){0};
-    if (!size || CALL(PMPI_Allgather, &(struct member){job_rank, ++serial}, 2, INT, team->members, 2, INT, communicator)) return team;
+    struct member self = {job_rank, ++serial};
+    if (!size || CALL(PMPI_Allgather, &self, 2, INT, team->members, 2, INT, communicator)) return team;
     for (int member = 0; member < size; member++) /* in MPICH's communicators of threads, a process has several ranks */
         for (int other = 0; other < member; other++)
             if (team->members[member].job_rank == team->members[other].job_rank) return team;
@@ -194,7 +195,8 @@ static void combine(struct reduction* reduction, int place, int first_cell, int 
         for (int into = place % (2 * gap); into < reduction->places; into += 2 * gap)
             apply(reduction, rank_at(reduction, into ^ gap), rank_at(reduction, into), first_cell, cells);
     int offset = first_cell * reduction->cell_bytes;
-    memcpy(result + offset, reduction->operands + rank_at(reduction, place) * reduction->bytes + offset, cells * reduction->cell_bytes);
+    const char* combined = reduction->operands + rank_at(reduction, place) * reduction->bytes;
+    memcpy(result + offset, combined + offset, cells * reduction->cell_bytes);
 }
 
 /* With a cell or more for each place, MPICH has each compute one block: the one of its number, with the bits reversed. */
@@ -211,7 +213,8 @@ bool short_allreduce(const struct binding* mpi, const void* sent, void* result, 
                      int communicator, int* error) {
     int cell_bytes = type >> 8 & 0xff;
     bool is_predefined = type >> 24 == PREDEFINED_TYPE && operation >= FIRST_OPERATION && operation <= LAST_OPERATION;
-    if (!is_predefined || !cell_bytes || count <= 0 || count > MOST_BYTES / cell_bytes / 2 || !sent || !result) return false;
+    if (!is_predefined || !cell_bytes || !sent || !result) return false;
+    if (count <= 0 || count > MOST_BYTES / cell_bytes / 2) return false;
     struct team world;
     const struct team* team = find_team(mpi, communicator, &world);
     int bytes = count * cell_bytes;

@@ -3,7 +3,6 @@
  * The rank spins for as long as its worker allows, and then sleeps between polls.
  * Every poll returns to MPI, which may have work of its own, such as a rank's messages to itself. */
 #include "fabric.h"
-#include <aio.h>
 #include <linux/futex.h>
 #include <poll.h>
 #include <sys/syscall.h>
@@ -14,7 +13,6 @@ enum {
     POLLS_BEFORE_NAP = 32, /* before the first, and again between any two */
     POLLS_A_YIELD = 64,    /* on a core of its own, a rank still lets its keeper and its worker in */
     TESTS_A_YIELD = 8,
-    MPI_POLLS_DUE = 64, /* after MPI has done anything, since it may take several polls to do what follows from that */
     SHORTEST_NAP = 100 * MICROSECOND,
     SHORTEST_CROWDED_NAP = 5 * MILLISECOND, /* each waking takes the core and its cache from another rank */
     SHORTEST_NAP_WITHOUT_MPI = 50 * MILLISECOND, /* a message ends any nap, so short ones serve only MPI's own work */
@@ -25,20 +23,13 @@ enum {
 };
 
 static struct {
-    int64_t polls, polls_at_nap;
-    int64_t lasted_ns;
+    int64_t polls_at_nap, lasted_ns;
     bool is_announced;
 } wait;
-static int mpi_polls_due;
 typedef void idle_callback(bool is_direct, int peer, uint64_t tag);
 static idle_callback* _Atomic on_idle;
 static PER_THREAD bool skips_yield, announces_idle;
 PER_THREAD volatile bool is_napping;
-static _Atomic bool has_returned; /* since the last poll */
-
-void end_wait(void) { wait.polls = 0; }
-
-bool is_known_to_wait(void) { return blocking_depth && !test_depth && wait.polls && !has_returned; }
 
 void enter_call(void) {
     blocking_depth++;
@@ -50,25 +41,6 @@ void leave_call(void) {
     name_awaited(-1);
     clock_return();
     atomic_store_explicit(&has_returned, true, memory_order_relaxed);
-}
-
-/* MPI also polls while it waits for a file, in calls that hooks.c does not wrap. Each transfer's end is that of a wait. */
-EXPORT ssize_t aio_return(struct aiocb* transfer) {
-    has_returned = true;
-    return transfer->__return_value;
-}
-EXPORT ssize_t aio_return64(struct aiocb64* transfer) { return aio_return((struct aiocb*)transfer); }
-
-void note_mpi_at_work(void) {
-    end_wait();
-    mpi_polls_due = MPI_POLLS_DUE;
-}
-
-void wake(struct box* box) {
-    if (box->asleep == AWAKE) return;
-    enum sleep how = atomic_exchange(&box->asleep, AWAKE);
-    if (how == ON_FUTEX) syscall(SYS_futex, &box->asleep, FUTEX_WAKE, 1);
-    if (how == ON_SOCKETS) ring_bell(box->bell);
 }
 
 /* The sleeper keeps the lock, so nothing is unmapped or closed under it. The keeper wakes it to get the lock.
@@ -106,14 +78,6 @@ EXPORT int sched_yield(void) {
     return 0;
 }
 
-/* The tracer stops a sleep at its start, unless the kernel has somewhere to note what is left of it. */
-EXPORT int nanosleep(const struct timespec* time, struct timespec* left) {
-    int error = clock_nanosleep(CLOCK_REALTIME, 0, time, left ?: &(struct timespec){0});
-    return error ? (errno = error, -1) : 0;
-}
-
-EXPORT int usleep(useconds_t time) { return nanosleep(&(struct timespec){time / 1000000, time % 1000000 * 1000}, NULL); }
-
 /* The lock is let go, since the core may be gone for long, and the keeper has handshakes to answer. */
 static bool yield(void) {
     unlock();
@@ -145,14 +109,15 @@ static bool rest_in_a_loop(void) {
 }
 
 static bool rest_in_a_wait(bool is_in_mpi) {
-    if (wait.polls++ == 0) {
+    if (wait_polls++ == 0) {
         wait.polls_at_nap = wait.lasted_ns = wait.is_announced = 0;
         return false;
     }
-    if (wait.polls == 2) own->counters.waits++;
-    if (wait.lasted_ns < spin_ns()) return (settings.company || wait.polls % POLLS_A_YIELD == 0) && yield();
-    if ((is_in_mpi || wait.polls_at_nap) && wait.polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
-    wait.polls_at_nap = wait.polls;
+    if (wait_polls == 2) own->counters.waits++;
+    if (wait.lasted_ns < spin_ns()) return (settings.company || wait_polls % POLLS_A_YIELD == 0) && yield();
+    if ((is_in_mpi || wait.polls_at_nap) && wait_polls - wait.polls_at_nap < POLLS_BEFORE_NAP) return false;
+    wait.polls_at_nap = wait_polls;
+    end_loop(); /* if there was one, the program has given it up for this call */
     int64_t in_mpi_ns = settings.company ? SHORTEST_CROWDED_NAP : SHORTEST_NAP;
     int64_t nap_ns = nap_length_ns(wait.lasted_ns, is_in_mpi ? in_mpi_ns : SHORTEST_NAP_WITHOUT_MPI);
     if (nap(nap_ns, wait.lasted_ns, is_threaded ? (struct interest){0} : current_interest())) return true;
@@ -168,20 +133,21 @@ static void take_turn(bool is_in_mpi) {
     if (is_a_new_call) atomic_store_explicit(&has_returned, false, memory_order_relaxed);
     struct absence absence = clock_enter();
     note_loop_absence(absence.cpu_ns);
+    if (is_a_new_call || is_looping || (absence.was_work && !open_direct_receives)) end_wait(); /* a direct one is known */
     skips_yield = is_in_mpi && !is_threaded && !test_depth;
+
     /* Within a wait on a crowded core, each yield and each nap ends with a poll of the sockets. */
-    bool is_resting = settings.company && wait.polls && !is_a_new_call && !is_looping && !absence.was_work;
-    was_fruitless = !has_news() && !(is_resting ? progress_within_machine() : progress());
-    bool has_served_itself = was_fruitless && is_in_mpi && has_mpich_served_itself();
-    /* A direct wait needs no inferring. */
-    if (is_a_new_call || is_looping || has_served_itself || (absence.was_work && !open_direct_receives)) end_wait();
-    enum visit visit = !was_fruitless ? PLAIN_CALL : !is_looping ? WAITING_POLL : LOOPS_POLL;
-    if (has_served_itself) visit = PLAIN_CALL;
-    if (was_fruitless && is_loop_trusted() && !wait.polls) visit = TRUSTED_LOOPS_POLL;
-    if (was_fruitless && (is_looping ? rest_in_a_loop() : !has_served_itself && rest_in_a_wait(is_in_mpi))) was_fruitless = false;
+    bool is_fruitless = !has_news() && !(settings.company && wait_polls ? progress_within_machine() : progress());
+    bool has_served_itself = is_fruitless && is_in_mpi && has_mpich_served_itself();
+    if (has_served_itself) end_wait();
+    enum visit visit = !is_fruitless || has_served_itself ? PLAIN_CALL : is_looping ? LOOPS_POLL : WAITING_POLL;
+    if (is_fruitless && !wait_polls && is_loop_trusted()) visit = TRUSTED_LOOPS_POLL;
+    if (is_fruitless) is_fruitless = is_looping ? !rest_in_a_loop() : has_served_itself || !rest_in_a_wait(is_in_mpi);
+
     int64_t wall_ns = absence.wall_ns + clock_leave(visit);
-    if (wait.polls > 1) wait.lasted_ns += wall_ns;
-    if (!was_fruitless) {
+    if (has_news()) clock_expect_work();
+    if (wait_polls > 1) wait.lasted_ns += wall_ns;
+    if (!(was_fruitless = is_fruitless)) {
         end_wait();
         note_loop_news();
     } else if (is_looping) {

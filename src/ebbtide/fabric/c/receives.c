@@ -1,185 +1,26 @@
-/* Messages over the streams. Each is an envelope and then its bytes, and is sent without waiting for its receive.
+/* Takes messages off the streams, matches them with receives, and hands MPI its completions.
  * One that arrives before its receive is "early", and is kept in private memory. Each MPI limits their size. */
-#include "fabric.h"
 #include "libfabric_abi.h"
-#include <stdlib.h>
+#include "operations.h"
 #include <string.h>
 
 enum { MOST_OF_INTEREST = 128 }; /* with more open receives, looking through them would cost more than a waking */
-enum { SOCKET_TURNS = 16 }; /* while the inbox is busy, the sockets are polled once in so many turns */
-
-/* In MPICH's tags: a receiver's answer to a long or synchronous send, and the bytes of a long one that follow. */
-enum { FIRST_PROTOCOL_BIT = 51, ANSWER_BIT = 51, LONG_MESSAGE_BIT = 53 };
-
-struct envelope {
-    uint64_t tag, data;
-    int64_t size;
-    int64_t arrival_ns;
-    uint32_t channel;
-};
-
-/* A send, a receive or an early message. */
-struct operation {
-    struct operation* next;
-    struct transfer asked;
-    struct envelope envelope;
-    int64_t done_bytes; /* in a send, this counts the envelope too */
-    int error;
-    bool is_early, owns_buffer;
-    struct operation* taker; /* the receive that waits for this early message's last byte */
-    char small[INJECT_BYTES];
-};
-
-struct queue {
-    struct operation *first, **end;
-};
 
 static struct stream {
-    struct queue outgoing;
     struct envelope envelope; /* of the message that is coming in */
     int64_t envelope_bytes;
     struct operation* incoming;
 } streams[MAX_RANKS];
 
-static struct queue posted[CHANNELS], early[CHANNELS], completed;
-static int backlog[MAX_RANKS], backlog_count; /* the ranks for which there are outgoing bytes */
-static int half_read_count;                   /* the streams that have stopped within a message */
-static struct operation* spares;
+static struct queue posted[CHANNELS], early[CHANNELS];
+static int half_read_count; /* the streams that have stopped within a message */
 int open_direct_receives, open_farewells;
 static int open_long_receives, open_answers;
 _Atomic bool has_had_long_message;
 static PER_THREAD struct transfer last_asked = {.peer = -1}; /* in the thread's present call of MPI */
 static PER_THREAD struct { const int* handles; int count; } awaited_requests;
 
-static void append(struct queue* queue, struct operation* operation) {
-    operation->next = NULL;
-    *(queue->first ? queue->end : &queue->first) = operation;
-    queue->end = &operation->next;
-}
-
-static struct operation* take_out(struct queue* queue, struct operation** at) {
-    struct operation* operation = *at;
-    *at = operation->next;
-    if (!*at) queue->end = at;
-    return operation;
-}
-
-static struct operation* new_operation(struct transfer asked) {
-    struct operation* operation = spares;
-    if (operation) spares = operation->next;
-    else operation = allocate(sizeof *operation);
-    operation->asked = asked;
-    operation->envelope = (struct envelope){0};
-    operation->done_bytes = operation->error = operation->is_early = operation->owns_buffer = 0;
-    operation->taker = NULL;
-    return operation;
-}
-
-static char* own_buffer(struct operation* operation) {
-    operation->owns_buffer = operation->asked.size > INJECT_BYTES;
-    return operation->asked.buffer = operation->owns_buffer ? allocate(operation->asked.size) : operation->small;
-}
-
-static void release(struct operation* operation) {
-    if (operation->owns_buffer) free(operation->asked.buffer);
-    operation->next = spares;
-    spares = operation;
-}
-
-/* Sending */
-
-/* An old link comes first even if the rank is now a neighbour, since its bytes must arrive before any others. */
-static int64_t stream_put(int to, const struct iovec parts[2], bool is_ordinary) {
-    if (has_link(to)) return link_put(to, parts);
-    if (!segment) return 0;
-    if (segment->places[to].box >= 0) return inbox_put(segment->places[to].box, parts, is_ordinary);
-    dial(to);
-    return 0;
-}
-
-static bool bypasses_mpi(enum channel channel) { return channel == DIRECT || channel == SHORT_COLLECTIVE; }
-
-static bool is_ordinary(const struct transfer* send) {
-    return bypasses_mpi(send->channel) || (send->channel == TAGGED && !(send->tag >> FIRST_PROTOCOL_BIT));
-}
-
-static bool push(int to) {
-    struct queue* outgoing = &streams[to].outgoing;
-    bool has_moved = false;
-    for (struct operation* send; (send = outgoing->first); has_moved = true) {
-        int64_t head = smaller(send->done_bytes, sizeof send->envelope), body = send->done_bytes - head;
-        struct iovec parts[2] = {{(char*)&send->envelope + head, sizeof send->envelope - head},
-                                 {send->asked.buffer + body, send->asked.size - body}};
-        int64_t taken = stream_put(to, parts, is_ordinary(&send->asked));
-        if (!taken) break;
-        send->done_bytes += taken;
-        if (send->done_bytes < (int64_t)sizeof send->envelope + send->asked.size) continue;
-        take_out(outgoing, &outgoing->first);
-        if (send->asked.flags & FI_COMPLETION) append(&completed, send);
-        else release(send);
-    }
-    return has_moved;
-}
-
-void post_send(struct transfer asked) {
-    int to = asked.peer;
-    struct operation* send = new_operation(asked);
-    send->asked.flags |= FI_SEND;
-    send->envelope = (struct envelope){asked.tag, asked.data, asked.size, clock_send(to, asked.size), asked.channel};
-    struct box* box = own;
-    box->counters.messages_sent++;
-    box->counters.bytes_sent += asked.size;
-    if (!collective_depth) box->partners[to / 64] |= 1UL << to % 64;
-    end_wait();
-    end_loop();
-    bool is_backlogged = has_outgoing(to);
-    append(&streams[to].outgoing, send);
-    if (!is_backlogged) push(to);
-    if (!has_outgoing(to)) return;
-    int64_t gone = larger(send->done_bytes - (int64_t)sizeof send->envelope, 0);
-    if (asked.flags & FI_INJECT && asked.size) memcpy(own_buffer(send) + gone, asked.buffer + gone, asked.size - gone);
-    if (is_backlogged) return;
-    backlog[backlog_count++] = to;
-    call_keeper();
-}
-
-bool has_backlog(void) { return backlog_count; }
-bool is_sending_to_many(void) { return backlog_count > 2; }
-bool has_outgoing(int to) { return streams[to].outgoing.first; }
-
-static bool serve_reads(void) {
-    bool has_served = false;
-    for (struct operation** at = &early[READ_REQUEST].first; *at;) {
-        if ((*at)->done_bytes < (*at)->envelope.size) {
-            at = &(*at)->next;
-            continue;
-        }
-        struct operation* request = take_out(&early[READ_REQUEST], at);
-        struct fi_rma_iov wanted = {0};
-        memcpy(&wanted, request->asked.buffer, smaller(sizeof wanted, request->asked.size));
-        serve_read(request->asked.peer, &wanted);
-        release(request);
-        has_served = true;
-    }
-    return has_served;
-}
-
-static bool move_bytes(bool polls_sockets) {
-    static unsigned turn;
-    bool has_moved = false;
-    for (int i = backlog_count; i--;) {
-        has_moved |= push(backlog[i]);
-        if (!has_outgoing(backlog[i])) backlog[i] = backlog[--backlog_count];
-    }
-    bool has_read = segment && inbox_poll();
-    if (polls_sockets && (!has_read || ++turn % SOCKET_TURNS == 0)) has_moved |= links_poll();
-    return serve_reads() || has_moved || has_read;
-}
-
-bool progress(void) { return move_bytes(link_poller >= 0); }
-bool progress_within_machine(void) { return move_bytes(false); }
-
-/* Receiving */
+/* Matching */
 
 static bool matches(const struct transfer* receive, int from, uint64_t tag) {
     return (receive->peer < 0 || receive->peer == from) && !((receive->tag ^ tag) & ~receive->ignored_bits);
@@ -266,6 +107,18 @@ int find_early(const struct transfer* receive, uint64_t* tag) {
     return message ? message->asked.peer : -1;
 }
 
+int take_read_request(struct fi_rma_iov* wanted) {
+    struct operation** at = &early[READ_REQUEST].first;
+    while (*at && (*at)->done_bytes < (*at)->envelope.size) at = &(*at)->next;
+    if (!*at) return -1;
+    struct operation* request = take_out(&early[READ_REQUEST], at);
+    int reader = request->asked.peer;
+    *wanted = (struct fi_rma_iov){0};
+    memcpy(wanted, request->asked.buffer, smaller(sizeof *wanted, request->asked.size));
+    release(request);
+    return reader;
+}
+
 static void count_open(const struct transfer* asked, int change) {
     if (asked->channel != TAGGED || asked->flags & FI_SEND) return;
     if (asked->tag & BIT(ANSWER_BIT)) open_answers += change;
@@ -279,7 +132,7 @@ bool awaits_answer(void) { return open_answers; }
  * for a later receive that has FI_CLAIM alone. */
 void post_receive(struct transfer asked) {
     bool is_peek = asked.flags & FI_PEEK, is_claim = asked.flags & FI_CLAIM;
-    if (!is_peek || progress()) end_wait(); /* a peek that finds nothing may be one turn of MPI_Probe's wait */
+    if (!is_peek) end_wait(); /* a peek that finds nothing may be one turn of MPI_Probe's wait */
     if (asked.channel == TAGGED) last_asked = asked;
     count_open(&asked, 1);
     struct operation *receive = new_operation(asked), **claimed = asked.context;
@@ -318,6 +171,16 @@ void cancel_receive(void* context) {
     (*at)->error = ECANCELED;
     append(&completed, take_out(&posted[TAGGED], at));
 }
+
+/* MPI has closed its endpoint and freed their buffers, but may open it again for another session. */
+void forget_receives(void) {
+    for (struct queue* queue = posted; queue < posted + CHANNELS; queue++)
+        while (queue->first) release(take_out(queue, &queue->first));
+    while (completed.first) release(take_out(&completed, &completed.first));
+    open_long_receives = open_answers = 0;
+}
+
+/* What the rank waits for */
 
 void name_awaited(int peer) {
     last_asked = (struct transfer){TAGGED, peer, .flags = FI_PEEK};
@@ -377,14 +240,6 @@ struct transfer awaited_receive(void) {
         is_unanimous &= receive->asked.peer == oldest->asked.peer;
     }
     return is_unanimous ? oldest->asked : (struct transfer){.peer = -1};
-}
-
-/* MPI has closed its endpoint and freed their buffers, but may open it again for another session. */
-void forget_receives(void) {
-    for (struct queue* queue = posted; queue < posted + CHANNELS; queue++)
-        while (queue->first) release(take_out(queue, &queue->first));
-    while (completed.first) release(take_out(&completed, &completed.first));
-    open_long_receives = open_answers = 0;
 }
 
 /* Completions */
