@@ -147,3 +147,18 @@ def test_a_machine_s_replacement_goes_to_another_host():
     placement.hosts[host].ending.clear()
     placement.boot("new")
     assert placement.assign() == {"a", "b"} - {host}
+
+
+def test_the_host_of_a_machine_that_was_of_no_use_is_taken_last_though_its_replacement_has_come_and_gone():
+    placement = Placement()
+    for host, machine in ("bad", "first"), ("good", "second"):
+        placement.sign_up(host, "only", 1)
+        placement.boot(machine)
+        placement.assign()
+    for host, machine in ("bad", "first"), ("good", "second"):
+        placement.end(machine)
+        placement.on_report(host, set())
+    placement.pass_over(["first"])
+    for host, machine in ("good", "third"), ("bad", "fourth"):
+        placement.boot(machine)
+        assert placement.assign() == {host}

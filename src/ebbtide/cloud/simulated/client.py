@@ -1,7 +1,7 @@
 """Calls to the simulated cloud: what any provider offers, and what only a simulated one does."""
 
 import math
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -42,8 +42,9 @@ class SimulatedProvider:
         self._session = open_session(spec)
         self._account = f"/deployments/{quote(deployment, safe='')}"
 
-    async def launch(self, token: str, count: int, bootstrap: Bootstrap) -> list[Instance]:
-        return await self._call("POST", f"{self._account}/launch", list[Instance], Launch(token, count, bootstrap))
+    async def launch(self, token: str, count: int, bootstrap: Bootstrap, last: Collection[str] = ()) -> list[Instance]:
+        call = Launch(token, count, bootstrap, list(last))
+        return await self._call("POST", f"{self._account}/launch", list[Instance], call)
 
     async def instances(self) -> list[Instance]:
         return await self._call("GET", f"{self._account}/instances", list[Instance])

@@ -110,6 +110,7 @@ class Cloud:
             raise
         self._history.note("launch", **asked, machines=[machine.id for machine in machines], repeat=not fresh)
         if fresh:
+            self._placement.pass_over(call.last)
             for machine in machines:
                 self._request(machine, call.bootstrap)
         return [self._instance(machine, machine.up_s is not None) for machine in machines]

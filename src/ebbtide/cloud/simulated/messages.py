@@ -25,6 +25,7 @@ class Launch(Struct):
     token: Annotated[str, Meta(min_length=1, max_length=64)]
     count: Count
     bootstrap: Bootstrap = field(name="enlistment")
+    last: list[str] = []  # machines that were of no use to a job, whose hosts are taken only if no other is free
 
 
 class Terminate(Struct):

@@ -1,5 +1,6 @@
 """Which host runs which machine. No I/O and no clock."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 
@@ -28,6 +29,8 @@ class Placement:
         self.hosts: dict[str, Host] = {}
         self.homes: dict[str, str] = {}  # machine to host, while it is wanted
         self._waiting: dict[str, None] = {}  # booted, in order, with no host free
+        self._ran_on: dict[str, str] = {}  # machine to host, even once it has ended
+        self._last: set[str] = set()
 
     def sign_up(self, name: str, incarnation: str, room: int) -> list[str]:
         """Returns the machines that it has lost by restarting."""
@@ -48,6 +51,10 @@ class Placement:
         """The most machines that can be held, given the hosts."""
         return sum(host.room if host.connected else len(host.wanted) for host in self.hosts.values())
 
+    def pass_over(self, machines: Iterable[str]) -> None:
+        """From now on, the hosts of just these machines are taken last."""
+        self._last = {self._ran_on[machine] for machine in machines if machine in self._ran_on}
+
     def boot(self, machine: str) -> None:
         self._waiting[machine] = None
 
@@ -58,10 +65,11 @@ class Placement:
             free = [name for name, host in self.hosts.items() if host.free > 0]
             if not free:
                 break
+            free = [name for name in free if name not in self._last] or free
             name = min(free, key=lambda name: len(self.hosts[name].wanted) / self.hosts[name].room)
             del self._waiting[machine]
             self.hosts[name].wanted.add(machine)
-            self.homes[machine] = name
+            self.homes[machine] = self._ran_on[machine] = name
             given.add(name)
         return given
 

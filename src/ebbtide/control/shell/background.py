@@ -14,6 +14,7 @@ from typing import Protocol, TypeVar
 from ebbtide.base.history import History
 from ebbtide.cloud.hosts.provider import HostsProvider
 from ebbtide.cloud.provider import CloudError, Instance, Provider
+from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.slurm.provider import SlurmProvider
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.outbox import Batch, StoreRequest
@@ -104,7 +105,7 @@ class BackgroundIO:
         provider, call = resources.provider, resources.provider.launch
         if isinstance(provider, HostsProvider) and (hosts := self._core.machines.hosts):
             call = partial(provider.launch, barred=hosts.cordons, last=hosts.last)
-        elif isinstance(provider, SlurmProvider):
+        elif isinstance(provider, SlurmProvider | SimulatedProvider):
             call = partial(provider.launch, last=self._core.machines.passed_over)
         reply = await _call_cloud(call(launch.token, launch.count, bootstrap))
         await self._apply(lambda now: self._core.machines.launched(now, launch.token, reply))
