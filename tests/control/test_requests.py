@@ -217,7 +217,7 @@ def test_a_resumed_job_is_admitted_at_its_fixed_size(stop):
 
 def test_a_size_is_granted_only_on_whole_cores():
     world = World(max_machines=2)
-    other, job = world.start(4), world.start(4, policy="adaptive")
+    other, job = world.start(4), world.start(4, most=8, policy="adaptive")
     world.coordinator(job).cores = 3.0
     world.until(lambda: world.status(job).workers > 4 and world.status(job).claim, 300)
     world.run(10)

@@ -1,33 +1,30 @@
-"""How the controller records, announces, shows and charges claims on cores. A test stands in for the policy."""
-
-from functools import partial
+"""How the controller records, announces, shows and charges shared cores. A test stands in for the policy."""
 
 import msgspec
 import pytest
 
-from ebbtide.autoscale.adaptive import FIRST_SAMPLES
+from ebbtide.autoscale.adaptive import FIRST_S
 from ebbtide.autoscale.policy import Recommendation, Sharing, Situation
 from ebbtide.base.work import finish
 from ebbtide.control.core import views
 from ebbtide.model.load import Load
 from ebbtide.protocol import api
-from tests.control import standins
 from tests.control.world import SLOTS, World
 
 
 class Told:
     rebalances = True
 
-    def __init__(self, workers: int, claim: float | None) -> None:
-        self._recommendation = Recommendation(workers, "as told", sharing=Sharing(claim) if claim else None)
+    def __init__(self, workers: int, need: float | None) -> None:
+        self._recommendation = Recommendation(workers, "as told", sharing=Sharing(need, need, need) if need else None)
 
     def decide(self, load: Load, situation: Situation) -> Recommendation:
         return self._recommendation
 
 
-def ask(world: World, job: str, workers: int, claim: float | None) -> None:
-    world.core.jobs[job].sizing.policy = Told(workers, claim)
-    world.until(lambda: (world.status(job).workers, world.status(job).claim) == (workers, pytest.approx(claim)))
+def ask(world: World, job: str, workers: int, need: float | None) -> None:
+    world.core.jobs[job].sizing.policy = Told(workers, need)
+    world.until(lambda: (world.status(job).workers, world.status(job).claim) == (workers, pytest.approx(need)))
 
 
 def cores_charged(world: World, job: str, seconds: float = 20.0) -> float:
@@ -36,30 +33,14 @@ def cores_charged(world: World, job: str, seconds: float = 20.0) -> float:
     return (world.status(job).machine_minutes - before) * 60 * SLOTS / seconds
 
 
-def test_a_new_claim_reaches_the_coordinator_and_moves_no_worker(world: World) -> None:
+def test_a_job_begins_to_share_with_no_worker_moved_and_its_coordinator_is_told(world: World) -> None:
     job = world.start(4, policy="adaptive")
     tasks = world.tasks(job)
     ask(world, job, 4, 2.5)
     world.run(1)
-    assert world.coordinator(job).directive.claim == 2.5
+    assert world.coordinator(job).directive.shares
     assert world.tasks(job) == tasks
-    assert [(note["claim"], note["had_cores"], note["wanted_cores"]) for note in world.noted("claim")] == [
-        (2.5, 4, 2.5)
-    ]
-
-
-@pytest.mark.parametrize("weighs", [False, True])
-def test_a_lodger_is_told_to_yield_only_where_machines_have_the_idle_priority(world, monkeypatch, weighs) -> None:
-    class Lodger(Told):
-        def decide(self, load: Load, situation: Situation) -> Recommendation:
-            return Recommendation(4, "it lodges", sharing=Sharing(2.5, yields=situation.has_idle_priority))
-
-    monkeypatch.setattr(standins, "MachineReport", partial(standins.MachineReport, weighs_ranks=weighs))
-    job = world.start(4, policy="adaptive")
-    world.core.agents.add_probe(world.now, next(iter(world.core.agents.known)), 0.001)
-    world.core.jobs[job].sizing.policy = Lodger(4, None)
-    world.until(lambda: world.coordinator(job).directive.claim)
-    assert world.coordinator(job).directive.yields == weighs
+    assert [note["need"] for note in world.noted("need")] == [2.5]
 
 
 def test_a_machine_holds_more_workers_than_cores_and_shows_both(world: World) -> None:
@@ -69,14 +50,16 @@ def test_a_machine_holds_more_workers_than_cores_and_shows_both(world: World) ->
     assert (machine.used, machine.claimed, machine.slots) == (10, pytest.approx(3.0), SLOTS)
     assert finish(views.fleet(world.core, world.now)).slots_used == 3
     assert (
-        "10 workers on a claim of 3.0 cores" in views.explanation(world.core, world.now, world.core.jobs[job], []).size
+        "10 workers that need 3.0 shared cores"
+        in views.explanation(world.core, world.now, world.core.jobs[job], []).size
     )
 
 
-def test_a_new_leader_keeps_a_claim_and_its_workers(world: World) -> None:
+def test_a_new_leader_keeps_a_jobs_need_and_its_workers(world: World) -> None:
     job = world.start(4, policy="adaptive")
+    world.coordinator(job).busy = 1.1 * 3.0 / 10
     ask(world, job, 10, 3.0)
-    world.run(FIRST_SAMPLES + 2)
+    world.run(FIRST_S + 2)
     tasks = world.tasks(job)
     world.take_over()
     world.run(1.5)
@@ -84,13 +67,25 @@ def test_a_new_leader_keeps_a_claim_and_its_workers(world: World) -> None:
     assert len(world.cloud.ever) == 1
 
 
-def test_a_job_recovers_with_its_claim(world: World) -> None:
+def test_a_job_recovers_on_shared_cores(world: World) -> None:
     job = world.start(4, policy="adaptive")
     ask(world, job, 10, 3.0)
     world.kill_task(job, world.tasks(job)[0])
     world.until(lambda: world.status(job).rollbacks and world.status(job).state == "running")
     assert (world.status(job).workers, world.status(job).claim) == (10, pytest.approx(3.0))
     assert len(world.cloud.ever) == 1
+
+
+def test_an_agents_idle_time_reaches_the_allocator_and_the_load_of_its_machines_reaches_the_job(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    world.coordinator(job).busy = 0.5
+    ask(world, job, 4, 2.0)
+    world.run(2)
+    ((core_s, idle_s),) = world.core.machines.times.values()
+    world.run(10)
+    ((later_core_s, later_idle_s),) = world.core.machines.times.values()
+    assert (later_idle_s - idle_s) / (later_core_s - core_s) == pytest.approx(1 - 2.0 / SLOTS)
+    assert world.core.jobs[job].sizing.machines_load.load == pytest.approx(2.0 / SLOTS, rel=0.01)
 
 
 def test_a_pinned_job_gets_a_whole_core_for_each_worker(world: World) -> None:
@@ -101,7 +96,7 @@ def test_a_pinned_job_gets_a_whole_core_for_each_worker(world: World) -> None:
     assert max(world.status(job).machines.values()) <= SLOTS
 
 
-def test_a_job_pays_for_its_claim_and_not_for_its_workers(world: World) -> None:
+def test_a_job_pays_for_its_need_and_not_for_its_workers(world: World) -> None:
     job = world.start(4, policy="adaptive")
     world.coordinator(job).busy = 0.1
     assert cores_charged(world, job, 3.0) == pytest.approx(4, rel=0.02)
@@ -109,7 +104,7 @@ def test_a_job_pays_for_its_claim_and_not_for_its_workers(world: World) -> None:
     assert cores_charged(world, job) == pytest.approx(3, rel=0.02)
 
 
-def test_a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_once(world: World) -> None:
+def test_a_job_that_uses_more_than_it_needs_pays_for_what_it_borrows_and_only_once(world: World) -> None:
     job = world.start(4, policy="adaptive")
     world.coordinator(job).busy = 0.9
     ask(world, job, 4, 1.0)
@@ -122,7 +117,7 @@ def test_a_job_that_uses_more_than_it_claims_pays_for_what_it_borrows_and_only_o
     assert status.machine_minutes * 60 * SLOTS == pytest.approx(3.6 * status.iteration, rel=0.05)
 
 
-def test_the_series_has_the_claim_and_a_sample_from_before_claims_is_read(world: World) -> None:
+def test_the_series_has_the_need_and_an_older_sample_without_one_is_read(world: World) -> None:
     job = world.start(4, policy="adaptive")
     ask(world, job, 4, 2.5)
     world.run(20)

@@ -22,7 +22,7 @@ def main():
     parser.add_argument("--stop", action="store_true", help="stop at the first seed that fails")
     parser.add_argument("--marks", action="store_true", help="print how often each fault struck")
     parser.add_argument("--chatty", action="store_true", help="have all ranks send to each other in most steps")
-    parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing claims")
+    parser.add_argument("--sharing", action="store_true", help="have most jobs share cores, with changing needs")
     parser.add_argument("--copying", action="store_true", help="have all jobs make fast copies, and damage those")
     parser.add_argument("--slow-store", action="store_true", help="have uploads take seconds, so that moves meet them")
     parser.add_argument("--coded", action="store_true", help="as --copying, with a job wide enough for coded copies")

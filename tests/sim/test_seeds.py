@@ -63,7 +63,8 @@ def test_every_party_crashes_while_a_collective_crosses_machines(first):
 def test_jobs_share_cores_through_every_aim(first):
     seeds = range(first, len(AIMS), 4)
     marks = sum((marks_of(seed, sharing=True) for seed in seeds), Counter())
-    assert marks["a job is given a claim on shared cores"] > len(seeds)
+    assert marks["a job that shares cores is moved"] + marks["a job begins to share"] > len(seeds)
+    assert marks["a job returns to whole cores"]
 
 
 def test_jobs_that_make_fast_copies_survive_every_fault_of_those():
@@ -93,7 +94,7 @@ def test_a_seed_that_once_found_a_bug(seed):
 
 
 @pytest.mark.parametrize("seed", [4773730, 8756684])
-def test_claims_fit_their_machines_after_a_declined_move(seed):
+def test_sharing_workers_fit_their_machines_after_a_declined_move(seed):
     marks_of(seed, sharing=True)
 
 
