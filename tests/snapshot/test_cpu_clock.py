@@ -81,3 +81,41 @@ def test_polled_cpu_times_are_soon_no_longer_traced_and_never_go_back(host, publ
         ["cc", "-O1", "-w", "-pthread", "-xc", "-", "-o", public / "poller"], input=POLLER, text=True, check=True
     )
     assert host.run(moved_while_polling, str(public / "poller")) == "right"
+
+
+STEPPER = r"""
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/resource.h>
+#include <time.h>
+#include <unistd.h>
+
+static long stops(void) {
+    struct rusage used;
+    return getrusage(RUSAGE_SELF, &used), used.ru_nvcsw;
+}
+
+int main(void) {
+    puts("ready"), fflush(stdout);
+    while (access(getenv("GATE"), F_OK)) usleep(1000);
+    for (int step = 0; step < 200; step++) {
+        clock();
+        for (volatile int work = 0; work < 2000000; work++) continue;
+    }
+    long before = stops();
+    for (int step = 0; step < 50; step++) clock();
+    puts(stops() - before < 50 ? "passes" : "stops");
+}
+"""
+
+
+async def moved_before_stepping(program):
+    async with Run(program) as run:
+        await run.until_printed()
+        await run.move()
+        return await run.finish()
+
+
+def test_so_is_a_cpu_time_that_is_read_every_few_milliseconds(host, public):
+    subprocess.run(["cc", "-w", "-xc", "-", "-o", public / "stepper"], input=STEPPER, text=True, check=True)
+    assert host.run(moved_before_stepping, str(public / "stepper")) == "passes"

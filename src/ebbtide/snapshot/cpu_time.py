@@ -42,7 +42,8 @@ STOPS: dict[str, When] = {
 _COUNTS, _COUNTS_AT = struct.Struct("14q"), 32
 _CHILD_AT = 16  # in a `siginfo`
 _OF_A_THREAD = 4  # in the id of a CPU clock
-_POLLS, _POLLS_WITHIN_NS = 100, 100 * 10**6  # so many readings within this much CPU time count as polling
+# So many readings within this much CPU time count as polling. Their stops then take about 0.6% of the time.
+_POLLS, _POLLS_WITHIN_NS = 100, 2 * 10**9
 _STOP_WITHIN_S = 0.05
 
 
