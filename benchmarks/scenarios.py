@@ -22,7 +22,7 @@ STRETCH = 1.10
 SETTLING_S = 600  # before a mishap
 WATCH_S = 600  # after it
 HANDOFFS_A_JOB = 5  # in the ten minutes of a stampede
-STARVED_PACE = 0.5  # of its fixed-size pace, over a whole minute
+STARVED_PACE, STARVED_MINUTES = 0.5, 3  # of its fixed-size pace, for twice as long as a boot can take
 # A `stencil` stands for a tight job: conjugate gradients, with three waits in each of 100 steps.
 CHARGES = Charges(speed_spread=0.3, exchanges={"sweep": 0, "relaxation": 2, "stencil": 300})
 KINDS = {"spare": ("relaxation", 3), "plain": ("relaxation", 1), "tight": ("stencil", 1)}  # with its ranks a worker
@@ -182,9 +182,10 @@ def stampede(setting: Setting) -> Outcome:
     for minute in range(1, WATCH_S // 60 + 1):
         fleet.run(since_s + 60 * minute)
         marks.append(fleet.progress_s())
-    slowest = {name: min(b[name] - a[name] for a, b in itertools.pairwise(marks)) / 60 for name in marks[-1]}
+    spans = list(zip(marks, marks[STARVED_MINUTES:], strict=False))
+    slowest = {name: min(b[name] - a[name] for a, b in spans) / 60 / STARVED_MINUTES for name in marks[-1]}
     handoffs, starved = fleet.handoffs(since_s), sum(pace < STARVED_PACE for pace in slowest.values())
-    figures = {"handoffs": handoffs, "starved": f"{starved}; the slowest minute's pace was {min(slowest.values()):.2f}"}
+    figures = {"handoffs": handoffs, "starved": f"{starved}; the slowest pace was {min(slowest.values()):.2f}"}
     misses = {f"{handoffs} handoffs": handoffs > HANDOFFS_A_JOB * setting.jobs, f"{starved} starved": starved > 0}
     return fleet.outcome(figures, misses)
 

@@ -1,0 +1,137 @@
+"""Levelling by measured idle time. The rig's agents report it once `Pool.slowness` is set."""
+
+import pytest
+
+from ebbtide.scheduler.level import CONCENTRATED, STILL_S, URGENT_STILL_S
+from ebbtide.scheduler.machine_costs import MachineCosts
+from ebbtide.scheduler.plan import Stage
+from tests.scheduler.rig import SLOTS, Job, Pool
+from tests.scheduler.test_quota import place, pool_of
+from tests.scheduler.test_sharing import settled
+
+
+def spread(pool: Pool, name: str, workers: dict[str, int], cores: float, spare: bool = True, **extra) -> Job:
+    """A running job of fixed size 8 that shares, with this layout."""
+    job = pool.submit(name, SLOTS, **extra)
+    job.share(cores, has_spare_ranks=spare)
+    job.wants, job.stage, job.members = sum(workers.values()), Stage.RUNNING, workers
+    job.coordinator, job.need = next(iter(workers)), job.sharing.need
+    return job
+
+
+def even_pool(cores: float, **traits) -> tuple[Pool, list[str], list[Job]]:
+    """Four jobs, each with six workers on each of four machines."""
+    pool, machines = pool_of(4, SLOTS, quota=10)
+    pool.slowness = {}
+    turned = (machines[first:] + machines[:first] for first in range(4))
+    return pool, machines, [spread(pool, own[0], dict.fromkeys(own, 6), cores, **traits) for own in turned]
+
+
+def workers_on(machine: str, jobs: list[Job]) -> int:
+    return sum(job.members.get(machine, 0) for job in jobs)
+
+
+def test_machines_that_are_level_are_left_alone():
+    pool, _, jobs = even_pool(6.5)
+    pool.run(600)
+    assert not any(job.grants for job in jobs)
+
+
+def test_workers_leave_a_machine_that_proves_slow_and_then_hold_still():
+    pool, (slow, *others), jobs = even_pool(6.5)
+    pool.slowness[slow] = 1.4
+    pool.run(400)
+    assert workers_on(slow, jobs) <= 20 and all(workers_on(other, jobs) >= 24 for other in others)
+    moves = sum(len(job.grants) for job in jobs)
+    pool.run(400)
+    assert sum(len(job.grants) for job in jobs) == moves <= 8 and {job.size for job in jobs} == {24}
+
+
+def test_a_slow_machine_is_the_first_to_go():
+    for which in range(4):
+        pool, machines, jobs = even_pool(6.5)
+        pool.slowness[machines[which]] = 1.4
+        pool.run(400)
+        for job in jobs:
+            job.share(5.0)
+        settled(pool)
+        assert set(machines) - pool.cloud.running.keys() == {machines[which]}
+
+
+def test_a_gap_of_less_than_two_workers_is_not_worth_a_handoff():
+    pool, (first, second) = pool_of(2, SLOTS)
+    jobs = [spread(pool, "a", {first: 6, second: 6}, 6.0), spread(pool, "b", {first: 7, second: 6}, 6.5)]
+    pool.run(400)
+    assert not any(job.grants for job in jobs)
+
+
+@pytest.mark.parametrize(("cores", "after_s"), [(6.0, STILL_S), (7.6, URGENT_STILL_S)], ids=["uneven", "overfull"])
+def test_a_job_rests_between_handoffs_and_less_if_its_machine_is_overfull(cores, after_s):
+    pool, (first, second) = pool_of(2, SLOTS)
+    spread(pool, "a", {first: 17, second: 7}, cores, pause_s=0.01)
+    spread(pool, "b", {second: 12, first: 12}, cores, pause_s=0.01)
+    pool.restart()
+    assert after_s <= pool.until(lambda: bool(pool.plan.grants)) <= after_s + 5
+
+
+def test_a_job_whose_moves_are_dear_is_moved_seldom():
+    pool, (slow, *_), jobs = even_pool(6.1, pause_s=10.0, slack_s=1000.0)
+    pool.slowness[slow] = 1.3
+    pool.run(400)
+    assert not any(job.grants for job in jobs)
+    pool.until(lambda: any(job.grants for job in jobs))
+
+
+def test_a_job_that_fills_one_machine_is_spread_by_exchanges_that_overfill_none():
+    pool, machines = pool_of(4, SLOTS)
+    jobs = [spread(pool, machine, {machine: 24}, 7.6) for machine in machines]
+    for _ in range(300):
+        pool.tick()
+        assert max(pool.planned().values()) <= 1.05 * SLOTS
+    assert all(max(job.members.values()) <= CONCENTRATED * 12 for job in jobs)
+
+
+@pytest.mark.parametrize("spare", [False, True])
+def test_only_a_job_with_spare_ranks_spreads_to_a_slower_machine(spare):
+    pool, (own, slower) = pool_of(2, SLOTS)
+    probes_s = {own: 1.0, slower: 1.3}
+    job = spread(pool, "job", {own: SLOTS}, 6.0, spare, probes_s=probes_s)
+    place(pool, "other", {slower: 3}, anchored=True)
+    pool.run(300)
+    assert (slower in job.members) == spare
+
+
+def measured_costs(monkeypatch) -> list[dict[str, float]]:
+    seen, update = [], MachineCosts.update
+    monkeypatch.setattr(MachineCosts, "update", lambda costs, *given: update(costs, *given) or seen.append(costs.costs))
+    return seen
+
+
+def test_a_machines_cost_is_its_busy_cores_over_those_expected_and_the_mean_is_1(monkeypatch):
+    pool, (slow, *others), _ = even_pool(5.0, pause_s=1000.0)
+    seen, pool.slowness[slow] = measured_costs(monkeypatch), 1.5
+    pool.run(300)
+    costs = seen[-1]
+    assert sum(costs.values()) == pytest.approx(4, abs=0.01)
+    assert all(1.3 < costs[slow] / costs[other] <= 1.5 for other in others)
+
+
+def test_whole_cores_and_restarted_agents_do_not_change_a_machines_cost(monkeypatch):
+    pool, (first, second, *_), _ = even_pool(5.0, pause_s=1000.0)
+    place(pool, "whole", {first: 2}, anchored=True)
+    seen = measured_costs(monkeypatch)
+    pool.run(100)
+    del pool.times[second]
+    pool.run(100)
+    assert seen[-1] and all(cost == pytest.approx(1) for costs in seen for cost in costs.values())
+
+
+def test_a_machine_is_not_measured_while_workers_are_on_their_way_there(monkeypatch):
+    pool, (first, second, *_), (job, *_) = even_pool(5.0, pause_s=1000.0)
+    seen = measured_costs(monkeypatch)
+    pool.run(60)
+    pool.ledger.drain(pool.now, first, "repairs")
+    for other in pool.jobs.values():
+        other.handoff_s = 200
+    pool.run(150)
+    assert job.pending and all(cost == pytest.approx(1) for cost in seen[-1].values()) and second in seen[-1]
