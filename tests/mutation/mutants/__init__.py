@@ -3,7 +3,6 @@
 from tests.mutation.mutants import (
     answers,
     baseline,
-    claims,
     copies,
     cores,
     handoffs,
@@ -13,6 +12,7 @@ from tests.mutation.mutants import (
     races,
     repeated_requests,
     saved_work,
+    steering,
     stores,
     turns,
 )
@@ -26,7 +26,7 @@ AREAS = (
     stores,
     messages,
     cores,
-    claims,
+    steering,
     baseline,
     answers,
     holds,

@@ -251,7 +251,11 @@ MUTANTS = [
         "suspects-ignored",
         "A recovery leaves a machine on which the job keeps failing",
         "tests/scheduler/test_bad_machines.py::test_a_recovery_leaves_many_suspects_at_once",
-        (PLACEMENT, "Picker(occupancy, supply.last_resort, homes)", "Picker(occupancy, set(), homes)"),
+        (
+            PLACEMENT,
+            "Picker(occupancy, supply.last_resort, bool(may_wait))",
+            "Picker(occupancy, set(), bool(may_wait))",
+        ),
     ),
     mutant(
         "cause-unawaited",
