@@ -6,7 +6,7 @@ is counted once.
 
 import asyncio
 import random
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from os import getpid
@@ -66,9 +66,9 @@ class _Round(NamedTuple):
 
 
 class Meter:
-    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable, threads: int = 1) -> None:
-        """`residents` is kept current by its owner."""
-        self._residents, self._cores, self._threads = residents, cores, threads
+    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable, threads: int = 1, slowdown: Callable[[], float] = lambda: 1.0) -> None:
+        """`residents` is kept current by its owner. A simulated machine's `slowdown` is a sleeping job's probe."""
+        self._residents, self._cores, self._threads, self._slowdown = residents, cores, threads, slowdown
         self._accounts: dict[int, _Account] = {}
         self._cpu_s = self._busy_s = self._read_memory_at = 0.0
         self._cpu_at_round_s = self._unread_s = 0.0
@@ -119,7 +119,7 @@ class Meter:
             used_s = sum(one.used_s for one in rounds.values()) if core.is_whole else use.held_s + use.borrowed_s
             on_core_s = self._within_spans_s(min(work_s, cpu_s / self._threads), use)
         memory_bytes = self._read_memory() if now - self._read_memory_at > READ_MEMORY_EVERY_S else 0
-        probe_s = None if core.only_sleeps else self._probe.take_reading()
+        probe_s = (self._slowdown(),) * 2 if core.only_sleeps else self._probe.take_reading()
         return Usage(
             timings,
             sizes={rank: self._accounts[rank].memory_bytes for rank in self._residents},
@@ -128,7 +128,7 @@ class Meter:
             probe_s=probe_s,
             core_samples=self._probe.take_core_samples(),
             floats=not core.is_pinned,
-            has_neighbours=probe_s is not None and self._has_neighbours(),
+            has_neighbours=probe_s is not None and not core.only_sleeps and self._has_neighbours(),
             machine_cores=0 if core.only_sleeps else len(self._cores.holder),
             used_s=used_s,
             core_wait_s=use.waited_s,
