@@ -1,6 +1,6 @@
 """A job of the fleet, cut down to a few workers and a third of its steps. It runs beside copies of the fleet's files.
 
-As an MPI program: `mpiexec -n WORKERS python small_fleet.py JOB ITERATIONS`.
+As an MPI program: `mpiexec -n WORKERS python small_fleet.py JOB ITERATIONS WORKERS`.
 """
 
 import sys
@@ -18,11 +18,8 @@ def cut_down(name, workers):
 
 
 class Solve(ebbtide.Job):
-    """Has a block for each tile."""
-
-    def __init__(self, name, workers, iterations):
-        self.job, self.iterations = cut_down(name, workers), iterations
-        self.blocks = self.job.tiles
+    def __init__(self, name, workers, iterations, blocks):
+        self.job, self.iterations, self.blocks = cut_down(name, workers), iterations, blocks
 
     def cache(self, block):
         return self.job.solver(self.job, block.index, self.blocks)
@@ -41,7 +38,7 @@ class Solve(ebbtide.Job):
 if __name__ == "__main__":
     from mpi4py.MPI import COMM_WORLD
 
-    job = cut_down(sys.argv[1], COMM_WORLD.size)
+    job = cut_down(sys.argv[1], int(sys.argv[3]))
     solver = job.solver(job, COMM_WORLD.rank, COMM_WORLD.size)
     state = solver.setup()
     for iteration in range(int(sys.argv[2])):
