@@ -66,7 +66,13 @@ class _Round(NamedTuple):
 
 
 class Meter:
-    def __init__(self, residents: Mapping[int, Resident], cores: CoreTable, threads: int = 1, slowdown: Callable[[], float] = lambda: 1.0) -> None:
+    def __init__(
+        self,
+        residents: Mapping[int, Resident],
+        cores: CoreTable,
+        threads: int = 1,
+        slowdown: Callable[[], float] = lambda: 1.0,
+    ) -> None:
         """`residents` is kept current by its owner. A simulated machine's `slowdown` is a sleeping job's probe."""
         self._residents, self._cores, self._threads, self._slowdown = residents, cores, threads, slowdown
         self._accounts: dict[int, _Account] = {}
