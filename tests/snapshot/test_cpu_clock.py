@@ -100,7 +100,7 @@ int main(void) {
     while (access(getenv("GATE"), F_OK)) usleep(1000);
     for (int step = 0; step < 200; step++) {
         clock();
-        for (volatile int work = 0; work < 2000000; work++) continue;
+        for (volatile long work = 0, value = 3; work < 2000000; work++) value = value * value * value + 1;
     }
     long before = stops();
     for (int step = 0; step < 50; step++) clock();
