@@ -21,7 +21,7 @@ def granted(turns, now, jobs):
 def test_the_longest_unsaved_goes_first_and_the_next_as_soon_as_its_attempt_ends():
     turns = StoreTurns()
     for job, unsaved_since in ("a", 5.0), ("b", 1.0), ("c", 3.0):
-        tell(turns, 10.0, job, unsaved_since=unsaved_since, need="periodic")
+        tell(turns, 10.0, job, unsaved_since=unsaved_since, wants_turn=True)
     assert granted(turns, 10.0, "abc") == ["b"]
     turns.forget("b")
     assert granted(turns, 10.1, "ac") == ["c"]
@@ -31,7 +31,7 @@ def test_the_longest_unsaved_goes_first_and_the_next_as_soon_as_its_attempt_ends
 def test_a_turn_passes_on_if_it_is_unused_or_the_store_could_have_taken_its_save(use, kept_s):
     turns = StoreTurns()
     for job in "ab":
-        tell(turns, 0.0, job, need="periodic")
+        tell(turns, 0.0, job, wants_turn=True)
     assert granted(turns, 0.0, "ab") == ["a"]
     tell(turns, 0.0, "a", **use)
     assert not granted(turns, kept_s - 1, "b") and granted(turns, kept_s, "b")
@@ -40,9 +40,9 @@ def test_a_turn_passes_on_if_it_is_unused_or_the_store_could_have_taken_its_save
 def test_small_saves_pass_large_ones_and_do_not_keep_them_out():
     turns, small = StoreTurns(), [f"small {number}" for number in range(100)]
     tell(turns, 0.0, "storing", begun=1, storing_s=0.0)
-    tell(turns, 0.0, "large", need="periodic")
+    tell(turns, 0.0, "large", wants_turn=True)
     for job in small:
-        tell(turns, 0.0, job, mib=1, unsaved_since=1.0, need="periodic")
+        tell(turns, 0.0, job, mib=1, unsaved_since=1.0, wants_turn=True)
     assert 10 < len(granted(turns, 0.0, small)) < 30 and not turns.turn("large")
     turns.forget("storing")
     assert granted(turns, 0.1, ["large"])
@@ -51,7 +51,7 @@ def test_small_saves_pass_large_ones_and_do_not_keep_them_out():
 def test_a_new_leader_grants_nothing_until_it_knows_who_is_saving_or_has_waited_for_that():
     turns = StoreTurns()
     turns.inherit(0.0, {"a", "silent"})
-    tell(turns, 0.1, "a", need="periodic")
+    tell(turns, 0.1, "a", wants_turn=True)
     assert not granted(turns, 0.2, "a") and granted(turns, ROLL_CALL_S, "a")
 
 
@@ -68,7 +68,7 @@ def test_a_job_that_was_told_to_ask_hears_that_it_need_not_though_it_reports_lat
     turns.inherit(0.0, {"late", "gone"})
     assert turns.turn("late") == 0
     turns.tick(ROLL_CALL_S)
-    tell(turns, 6.0, "late", need="periodic")
+    tell(turns, 6.0, "late", wants_turn=True)
     assert turns.tick(6.0) == ["late"] and turns.turn("late") is None
 
 

@@ -58,7 +58,7 @@ class Fleet:
 
     def waiting(self):
         turns = {task.order.job: task.core.attempt.checkpointer.turns for task in self.coordinators()}
-        return [job for job in self.jobs if job in turns and turns[job].awaited != "none"]
+        return [job for job in self.jobs if job in turns and turns[job].waits]
 
     def most_storing(self, for_s):
         counts = []
@@ -158,7 +158,7 @@ def test_a_jobs_end_needs_no_turn(fleet):
 
 
 @pytest.mark.parametrize("has_copies", [True, False])
-def test_a_job_under_notice_goes_first_and_at_once_unless_a_copy_covers_it(has_copies, fleet, monkeypatch):
+def test_a_job_under_notice_saves_at_once_unless_a_copy_covers_it(has_copies, fleet, monkeypatch):
     monkeypatch.setattr(copies.Copies, "judge_store", lambda self, gap_s: setattr(self, "is_store_slow", has_copies))
     many = fleet(6, upload_s=6, mib=48, workers=6)
     world = many.world
@@ -166,8 +166,8 @@ def test_a_job_under_notice_goes_first_and_at_once_unless_a_copy_covers_it(has_c
     job, before = world.told("saved")[0]["job"], many.storing()  # it has the least work at risk
     world.faults.preempt(world.tasks(job)[0].host, 600)
     world.until(lambda: many.storing() - before, within_s=60)
-    assert many.storing() - before == {job} and many.waiting()
-    assert has_copies == (many.core.jobs[job].context.turns.turn(job) == 2), "it has been granted its second turn"
+    assert (many.storing() - before == {job}) != has_copies and many.waiting()
+    assert many.core.jobs[job].context.turns.turn(job) < 2, "it has had no second turn"
 
 
 @pytest.mark.parametrize("fate", ["dies", "hangs in its save", "reaches no boundary"])

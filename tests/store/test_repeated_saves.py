@@ -42,6 +42,7 @@ def first_save(folder, failing=None, after_a_fast_copy=False):
     if after_a_fast_copy:
         with mock.patch.object(checkpoints, "give_to_keepers"):
             assert writer.store(job, StorePart(1, order, copies=copies, keep=mock.Mock(with_mapped=True))).mapped
+        assert sum(read) < SMALL_BYTES, "a fast copy has no turn at the store"
     part, stored = StorePart(2, order, [Piece("constant", 0, memoryview(bytes(100_000)))], copies, [boundary]), None
     while stored is None:
         with suppress(BlobsError):
@@ -60,6 +61,10 @@ def test_failed_tries_leave_nothing_more_in_the_store(failing, tmp_path):
 @pytest.mark.parametrize("how", [{}, {"failing": "/written/"}, {"after_a_fast_copy": True}], ids=str)
 def test_a_job_reads_the_stored_libraries_only_once(how, tmp_path):
     assert first_save(tmp_path / "store", **how)[1] < with_parity(LIBRARY_BYTES) + SMALL_BYTES
+
+
+def test_a_first_save_checks_the_libraries_that_a_fast_copy_has_joined(tmp_path):
+    assert first_save(tmp_path / "store", after_a_fast_copy=True)[1] >= with_parity(LIBRARY_BYTES)
 
 
 def test_a_later_save_that_builds_on_none_checks_the_libraries_again(tmp_path):

@@ -101,10 +101,15 @@ class ImageWriter:
         self._streams: dict[str, _Stream] = {}  # and the streams that those use, by their keys
         self._shared = Steps()
 
-    def share_files(self, checkpoints: CheckpointStore, files: Mapping[str, MappedFile]) -> dict[str, Span]:
-        """Stores them for all jobs, or reads through what another job has stored, but only once for each set."""
-        share = partial(store_for_all_jobs, checkpoints.blobs, checkpoints.job, files.values())
-        return self._shared.once("".join(sorted(files)), share)
+    def share_files(
+        self, checkpoints: CheckpointStore, files: Mapping[str, MappedFile], checks: bool = True
+    ) -> dict[str, Span]:
+        """Stores them for all jobs, or joins what another job has stored, but only once for each set.
+
+        A fast copy has no turn at the store, so it leaves the check of those stored files to the first save.
+        """
+        share = partial(store_for_all_jobs, checkpoints.blobs, checkpoints.job, files.values(), checks)
+        return self._shared.once(f"{checks} {sorted(files)}", share)
 
     def store(
         self,

@@ -6,7 +6,7 @@ GRANTS, ASKS = "control/core/store_turns.py", "runtime/coordinator/turns.py"
 FLEET, UNIT = "tests/sim/test_turns.py::test_", "tests/control/test_store_turns.py::test_"
 IMAGES, S3 = "tests/store/test_images.py::test_", "tests/store/test_s3.py::test_"
 SLOW_STORE = FLEET + "at_a_slow_store_saves_end_one_after_another_and_the_store_is_kept_busy"
-NOTICE = FLEET + "a_job_under_notice_goes_first_and_at_once_unless_a_copy_covers_it"
+NOTICE = FLEET + "a_job_under_notice_saves_at_once_unless_a_copy_covers_it"
 PASSED_ON = UNIT + "a_turn_passes_on_if_it_is_unused_or_the_store_could_have_taken_its_save"
 OLD_STREAMS = IMAGES + "no_stream_is_kept_for_a_few_pages_and_pages_that_last_are_not_stored_again_and_again"
 SLOW_WRITE = S3 + "a_slow_write_is_not_repeated_but_the_next_goes_to_another_node"
@@ -73,10 +73,10 @@ MUTANTS = [
         (BOUNDARIES, "(has_notice and not is_covered)", "False"),
     ),
     mutant(
-        "notice-queues",
-        "One that has a copy gets the next turn",
+        "notice-stampede",
+        "One that has a copy waits for its turn",
         NOTICE + "[True]",
-        (GRANTS, 'savers[job].use.need != "notice", ', ""),
+        (BOUNDARIES, "(has_notice and not is_covered)", "has_notice"),
     ),
     mutant(
         "waiting-uncovered",

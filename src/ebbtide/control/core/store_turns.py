@@ -82,7 +82,7 @@ class _Saver:
 
     @property
     def waits(self) -> bool:
-        return self.use.need != "none" and self.granted <= self.use.begun
+        return self.use.wants_turn and self.granted <= self.use.begun
 
     def weight(self, age_s: float = 0.0) -> float:
         return self.use.size_bytes / max(_prompt_s(self.use.size_bytes, self.workers), age_s)
@@ -153,7 +153,7 @@ class StoreTurns:
         savers, rate = self._savers, self.rate.bytes_per_s
         if not (waiting := [job for job, saver in savers.items() if saver.waits]):
             return []
-        waiting.sort(key=lambda job: (savers[job].use.need != "notice", savers[job].unsaved_since, job))
+        waiting.sort(key=lambda job: (savers[job].unsaved_since, job))
         ages = [(saver, age_s) for saver in savers.values() if (age_s := saver.turn_age_s(now)) is not None]
         weight = sum(saver.weight(age_s) for saver, age_s in ages)
         small_weight = sum(saver.weight(age_s) for saver, age_s in ages if saver.use.size_bytes <= SMALL_S * rate)

@@ -8,7 +8,7 @@ fleet keeps its pace and does not fall on the store all at once.
 import math
 from dataclasses import dataclass
 
-from ebbtide.protocol.control import Need, StoredSave, StoreUse
+from ebbtide.protocol.control import StoredSave, StoreUse
 
 ASK_AHEAD_S = 1.0  # so that a turn which is free arrives before the save is due
 LIBRARY_BYTES = 32 << 20  # is counted for an attempt's first save, which may have to store or check the job's libraries
@@ -19,7 +19,6 @@ class Turns:
     """An attempt's saves are numbered from 1, and a turn is for one number."""
 
     granted: int | None = None  # as `Directive.turn`
-    need: Need = "none"
     waited_s: float = 0.0  # for the turn of the next save
     last_wait_s: float = 0.0  # and for that of the last
     _begun: int = 0
@@ -34,19 +33,19 @@ class Turns:
         return self.granted is None or self.granted > self._begun or self._takes_its_own
 
     @property
-    def awaited(self) -> Need:
-        return "none" if self.has_turn else self.need
+    def waits(self) -> bool:
+        return self._asked_at < math.inf and not self.has_turn
 
-    def ask(self, now: float, need: Need, has_controller: bool) -> None:
-        self.need, self._asked_at = need, math.inf if need == "none" else min(self._asked_at, now)
-        if self.awaited != "none":
+    def ask(self, now: float, wants_turn: bool, has_controller: bool) -> None:
+        self._asked_at = min(self._asked_at, now) if wants_turn else math.inf
+        if self.waits:
             self.waited_s = now - self._asked_at
         self._takes_its_own = not has_controller and now - self._asked_at >= self.last_wait_s
 
     def begin(self) -> None:
         """Any save uses up the turn, even one that needed none."""
         self._begun, self.last_wait_s, self.waited_s = self._begun + 1, self.waited_s, 0.0
-        self.need, self._asked_at, self._takes_its_own = "none", math.inf, False
+        self._asked_at, self._takes_its_own = math.inf, False
 
     def stored(self, now: float, size_bytes: int, took_s: float) -> None:
         self._last = StoredSave(self._begun, size_bytes + (0 if self._last else LIBRARY_BYTES), took_s)
@@ -56,4 +55,5 @@ class Turns:
         """`began_at` is for the save that is under way, if there is one."""
         size_bytes = state_bytes + LIBRARY_BYTES if self._next_bytes is None else self._next_bytes
         storing_s, since_last_s = None if began_at is None else now - began_at, now - self._stored_at
-        return StoreUse(self._begun, size_bytes, self.need, storing_s, self._last, since_last_s if self._last else 0.0)
+        wants_turn = self._asked_at < math.inf
+        return StoreUse(self._begun, size_bytes, wants_turn, storing_s, self._last, since_last_s if self._last else 0.0)
