@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ebbtide.autoscale.adaptive import FIRST_S
+from ebbtide.autoscale.adaptive import FIRST_S, LEAST_WAIT_GAP_S
 from ebbtide.autoscale.policy import PEAK_MEMORY, Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
@@ -62,10 +62,10 @@ def test_a_job_that_always_computes_shares_only_if_it_has_spare_ranks(ranks):
 
 def test_a_job_on_the_edge_of_being_tight_does_not_flap():
     advised, kinds = Advised(ranks=32), []
-    for turn_s in np.geomspace(0.03, 0.001, 60).tolist():  # it waits ever more often, with a swing of 10%
-        for swing in (0.95, 1.05) * 2:
-            advised.load["turn_s"] = turn_s * swing
-            kinds += [bool(one.sharing) for one in advised.run(5)]
+    edge_s = LEAST_WAIT_GAP_S * 16.5 / 32  # of computing between two waits
+    for part in (2, 0.9, 1.1, 0.9, 1.1, 0.7, 0.9):
+        advised.load["turn_s"] = part * edge_s
+        kinds += [bool(one.sharing) for one in advised.run(300)]
     assert [kind for kind, _ in itertools.groupby(kinds)] == [False, True, False]
 
 

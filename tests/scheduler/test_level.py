@@ -1,10 +1,12 @@
 """Levelling by measured idle time. The rig's agents report it once `Pool.slowness` is set."""
 
+import math
+
 import pytest
 
 from ebbtide.scheduler.level import CONCENTRATED, STILL_S, URGENT_STILL_S
 from ebbtide.scheduler.machine_costs import MachineCosts
-from ebbtide.scheduler.plan import Stage
+from ebbtide.scheduler.plan import Grant, Stage
 from tests.scheduler.rig import SLOTS, Job, Pool
 from tests.scheduler.test_quota import place, pool_of
 from tests.scheduler.test_sharing import settled
@@ -130,8 +132,7 @@ def test_a_machine_is_not_measured_while_workers_are_on_their_way_there(monkeypa
     pool, (first, second, *_), (job, *_) = even_pool(5.0, pause_s=1000.0)
     seen = measured_costs(monkeypatch)
     pool.run(60)
-    pool.ledger.drain(pool.now, first, "repairs")
-    for other in pool.jobs.values():
-        other.handoff_s = 200
+    job.pending = Grant(job.name, job.members | {first: 1, second: 11}, first, "it takes long", need=job.need)
+    job.settles_at = math.inf
     pool.run(150)
-    assert job.pending and all(cost == pytest.approx(1) for cost in seen[-1].values()) and second in seen[-1]
+    assert first in seen[-1] and all(cost == pytest.approx(1) for cost in seen[-1].values())
