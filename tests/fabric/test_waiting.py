@@ -56,6 +56,11 @@ def test_on_its_own_core_the_loop_stays_awake_and_is_no_work(build, how):
     assert counters.waits >= ROUNDS / 2 and counters.wait_s > counters.work_s
 
 
+def test_work_between_runs_of_polls_counts_as_work(build):
+    _, counters = run_loops([build("polling_loops.c"), "sweep"])
+    assert counters.work_s > 0.8 * ROUNDS * 20 * 0.0005
+
+
 def test_a_rank_whose_loop_has_ended_by_itself_sleeps_in_no_more(build):
     (first, _, last), _ = run_loops([build("polling_loops.c"), "work"])
     assert first > 0 and last == 0
@@ -85,7 +90,12 @@ def send(tag: int = 0, size: int = 8, call: str = "Isend") -> str:
 
 
 BOTH = "[world.Irecv(bytearray(1 << 20), source) for source in (1, 2)]"
+NOTHING = "ctypes.cast(library.getpid, ctypes.c_void_p).value"
+SERVE = f"setattr(ctypes.c_void_p.in_dll(library, 'ebbtide_serve_mpi'), 'value', {NOTHING})"
+EXPECT = "[library.ebbtide_expect(source, None, None, None, False) for source in (1, 2)]"
+DIRECT = "library.ebbtide_send(0, None, None, None, True)"
 WAKINGS = {
+    "a block's receives": (f"{SERVE}, {EXPECT}, library.ebbtide_await()", [(3, DIRECT), (2, DIRECT), (1, DIRECT)]),
     "a receive": ("world.Recv(bytearray(8), 2)", [(3, send()), (1, send()), (2, send())]),
     "all of several": (f"MPI.Request.Waitall({BOTH})", [(3, send()), (2, send()), (1, send())]),
     "one of several": (f"{BOTH}[1].Wait()", [(1, send()), (2, send())]),

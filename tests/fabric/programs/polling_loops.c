@@ -1,5 +1,5 @@
 /* polling_loops HOW: rank 0 waits for rank 1 again and again, by a loop of that kind, and prints how often it has slept.
- * With "work", its loops end by themselves, and it prints that for each. */
+ * With "work", its loops end by themselves, and it prints that for each. With "sweep", it computes between runs of polls. */
 #define _GNU_SOURCE
 #include <mpi.h>
 #include <sched.h>
@@ -7,6 +7,7 @@
 #include <stdio.h>
 #include <string.h>
 #include <sys/resource.h>
+#include <time.h>
 #include <unistd.h>
 
 #define WORLD MPI_COMM_WORLD
@@ -47,6 +48,13 @@ static void work(void) {
     printf("%ld\n", sleeps() - before);
 }
 
+static void sweep(void) {
+    for (int piece = 0; piece < 20; piece++) {
+        for (int poll = 0; poll < 40; poll++) MPI_Iprobe(1, 1, WORLD, &(int){0}, MPI_STATUS_IGNORE), MPI_Win_flush(0, window);
+        for (clock_t end = clock() + CLOCKS_PER_SEC / 2000; clock() < end;) continue;
+    }
+}
+
 int main(int words, char** word) {
     int rank;
     how = word[1];
@@ -63,6 +71,8 @@ int main(int words, char** word) {
         long before = sleeps();
         if (IS("work")) {
             if (!rank) work();
+        } else if (IS("sweep")) {
+            if (!rank) sweep();
         } else if (!rank) {
             uses_window ? await_count(round) : await_message();
         } else {

@@ -151,11 +151,13 @@ struct absence clock_enter(void) {
     is_threaded |= last_thread && last_thread != &thread;
     last_thread = &thread;
     struct lap lap = end_lap(PROGRAM);
-    struct absence absence = {lap.wall_ns, smaller(lap.cpu_ns, lap.wall_ns - thread.yielded_ns)};
+    struct absence absence = {lap.wall_ns, clamp(lap.wall_ns - thread.yielded_ns, 0, lap.cpu_ns)};
     thread.yielded_ns = 0;
     bool is_dozing = dozes(lap) && thread.visit >= LOOPS_POLL;
     thread.credit = smaller(thread.credit + (absence.cpu_ns < thread.turn_ns ? 1 : -INTERRUPT_CREDIT), MOST_CREDIT);
     bool is_short = (thread.credit >= 0 || is_known_to_wait()) && lap.cpu_ns < LONGEST_INTERRUPT_NS;
+    bool may_loop = thread.visit >= LOOPS_POLL || thread.is_in_a_tight_loop;
+    if (may_loop && !fits_loop(absence.cpu_ns)) is_short = false; /* a run of polls may lie between two pieces of work */
     if (thread.turn_ns && (is_dozing || is_short)) {
         if (is_short) thread.credit = larger(thread.credit, 0);
         count_wait(lap);

@@ -42,6 +42,8 @@ void end_loop(void) {
     loop.slack_ns = FIRST_SLACK_NS;
 }
 
+bool fits_loop(int64_t cpu_ns) { return cpu_ns <= loop.slack_ns + TIGHT_TURN_NS; }
+
 void note_loop_absence(int64_t cpu_ns) {
     loop.slack_ns = smaller(loop.slack_ns + TIGHT_TURN_NS - cpu_ns, MOST_SLACK_NS);
     if (loop.slack_ns < 0) end_loop();

@@ -114,14 +114,15 @@ static void expect(struct gathering* gathering, int peer, int first, int end) {
     post_receive(transfer_of(gathering, peer, first, end));
 }
 
-/* The wait goes through MPI, whose other requests must move meanwhile. */
+/* The wait goes through MPI, whose other requests must move meanwhile. MPI also sees all that has come before ours. */
 static void await(const struct binding* mpi, struct gathering* gathering) {
-    if (!gathering->open_receives) return;
-    clock_leave(PLAIN_CALL);
-    unlock();
-    while (CALL(PMPIX_Stream_progress, STREAM_NULL), gathering->open_receives) sched_yield();
-    lock();
-    clock_enter();
+    while (gathering->open_receives || has_news()) {
+        clock_leave(PLAIN_CALL);
+        unlock();
+        while (CALL(PMPIX_Stream_progress, STREAM_NULL), gathering->open_receives) sched_yield();
+        lock();
+        clock_enter();
+    }
 }
 
 /* A leader's messages are about twice the root of the number of ranks. Two or three ranks all tell each other. */
