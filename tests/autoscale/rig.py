@@ -12,7 +12,7 @@ from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.model.performance import PerformanceModel, Usage
-from ebbtide.partition.assignment import even_layout
+from ebbtide.partition.assignment import shared_clocks
 
 BOOT_S = 90.0
 # Ranks that cost nothing to start, save or move, beyond their state.
@@ -87,9 +87,7 @@ class Solver:
         busiest_s = np.bincount(self.owners, timings[0]).max() + timings[1, 0]
         self.last_s = busiest_s + self.overhead_s(self.size) + extra_s
         usage = Usage(timings.sum(), self.core_wait_s(self.iteration), 2 * self.size, 1000, 1 << 26)
-        # Blocks that would share a core share a clock, as far as they are on one machine.
-        hosts = np.unique([self.workers[task] for task in self.owners.tolist()], return_inverse=True)[1]
-        clocks = even_layout(self.blocks, self.limits.workers) * (hosts.max() + 1) + hosts
+        clocks = shared_clocks([self.workers[task] for task in self.owners.tolist()], self.limits.workers)
         computing_s = np.bincount(clocks, timings[0]).max() + timings[1, 0]
         clock_s = computing_s + min(self.messages_s, self.overhead_s(self.size))
         self.last_s = float(self.last_s + usage.core_wait_s)

@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ebbtide.model.scaling import busiest_shares, padded
-from ebbtide.partition.assignment import NOBODY, Neighbours, even_layout, partition
+from ebbtide.partition.assignment import NOBODY, Neighbours, even_layout, partition, shared_clocks
 
 ROWS, COLUMNS = 36, 40
 
@@ -115,3 +115,19 @@ def test_the_curve_foretells_a_noisy_partition():
         slowest = [np.bincount(owners, weights * draw.lognormal(-0.02, 0.2, 960)).max() for _ in range(300)]
         predicted = busiest_shares(weights, 0.2, np.array([workers]))[0] * weights.sum()
         assert predicted == pytest.approx(np.mean(slowest), rel=0.04)
+
+
+@pytest.mark.parametrize(
+    ("machines", "workers", "groups"),
+    [
+        ("aaabbbaaa", 3, "xxxyyyzzz"),
+        ("abbbbbaab", 3, "xyyzzzxxy"),
+        ("ababaabab", 3, "xyxyxzyzw"),
+        ("abab", 4, "wxyz"),
+    ],
+)
+def test_blocks_that_would_share_a_core_share_a_clock_and_parted_ones_regroup_on_their_machine(
+    machines, workers, groups
+):
+    clocks = shared_clocks(list(machines), workers)
+    assert [[one == other for other in groups] for one in groups] == (clocks[:, None] == clocks).tolist()

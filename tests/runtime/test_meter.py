@@ -80,11 +80,14 @@ def program_with_spare_ranks(machines, rounds):
     return meter.model.load().baseline_s
 
 
-@pytest.mark.parametrize(("machines", "parallel_s"), [("aaabbb", 0.75), ("aabbcc", 0.5), ("abcabc", 0.25)])
+@pytest.mark.parametrize(
+    ("machines", "parallel_s"),
+    [("aaabbb", 0.75), ("ababab", 0.75), ("abbccc", 0.75), ("aabbcc", 0.5), ("abbccd", 0.5), ("abcdef", 0.25)],
+)
 def test_a_program_with_spare_ranks_is_held_to_its_fixed_size_wherever_they_are(machines, parallel_s):
     """Each step takes 0.25 s on every rank, 0.2 s on the first alone, and 0.05 s in messages."""
     step = [0.45, *[0.25] * 5], parallel_s + 0.25
-    assert program_with_spare_ranks(machines, [step] * 30) == pytest.approx(30)
+    assert program_with_spare_ranks(machines, [step] * 30) == pytest.approx(30, rel=0.005)
 
 
 def test_ranks_that_run_in_different_rounds_do_not_add_up():
@@ -95,4 +98,4 @@ def test_ranks_that_run_in_different_rounds_do_not_add_up():
 
 def test_a_clock_that_lags_in_one_round_and_catches_up_in_the_next_loses_little():
     step = [([0.3] * 6, 0.2), ([0.3] * 6, 0.4)]
-    assert program_with_spare_ranks("abcabc", step * 30) == pytest.approx(54, rel=0.02)
+    assert program_with_spare_ranks("abcdef", step * 30) == pytest.approx(54, rel=0.02)

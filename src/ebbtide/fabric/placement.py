@@ -39,6 +39,7 @@ class FixedSize(Struct, frozen=True):
     cores: Sequence[int] = ()  # of each rank, numbered from 0; by default each has its own
     machine_cores: int = formats.MAX_RANKS
     cold_percent: int = 0  # of the first work after each wait, which that run would not spend
+    clocks: Sequence[int] = ()  # ranks of one machine with the same number share a clock; by default, as `cores`
 
 
 class Placement(Struct, frozen=True):
@@ -161,9 +162,10 @@ class Segment:
         fixed = placement.fixed_size
         parts = [formats.SEGMENT_HEAD.pack(formats.VERSION, len(self._boxes), fixed.cold_percent, patience_ms, salt)]
         cores = fixed.cores or range(len(placement.places))
-        core_boxes = {cores[rank]: box for rank, box in self._boxes.items()}
+        clocks = fixed.clocks or cores
+        core_boxes = {clocks[rank]: box for rank, box in self._boxes.items()}
         for rank, (place, core) in enumerate(zip(placement.places, cores, strict=True)):
-            boxes = self._boxes.get(rank, -1), core_boxes.get(core, -1)
+            boxes = self._boxes.get(rank, -1), core_boxes.get(clocks[rank], -1)
             family = socket.AF_INET6 if ":" in place.host else socket.AF_INET
             address = family, place.port, socket.inet_pton(family, place.host)
             parts.append(formats.PLACE.pack(*boxes, core // fixed.machine_cores, *address))

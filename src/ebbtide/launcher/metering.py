@@ -29,7 +29,7 @@ from ebbtide.launcher.resident import Resident
 READ_MEMORY_EVERY_S = 1.0
 SAMPLE_EVERY_S = 0.1  # on average: a fixed interval could fall in step with the job
 # Samples thin out while they find no rank asleep. See journal/worker-cpu.md.
-LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 0.4, 0.01
+LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 1.0, 0.01
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 TICK_S = clock_getres(6)  # of CLOCK_MONOTONIC_COARSE. Another process's processor clock lags by up to this as it runs

@@ -9,7 +9,7 @@ import msgspec
 from ebbtide.fabric.placement import FixedSize, Place, Placement, Segment, listen
 from ebbtide.launcher.interface import Attach, Open
 from ebbtide.launcher.settings import Settings
-from ebbtide.partition.assignment import even_layout
+from ebbtide.partition.assignment import even_layout, shared_clocks
 from ebbtide.transport.sockets import patience_s
 
 COLD_PERCENT = 55  # of a block's first work after a wait goes on its calls and its cold caches
@@ -17,12 +17,13 @@ COLD_PERCENT = 55  # of a block's first work after a wait goes on its calls and 
 _decode_contact = msgspec.msgpack.Decoder(tuple[str, dict[int, int]]).decode  # an address, and each rank's port
 
 
-def _fixed_size(settings: Settings) -> FixedSize:
+def _fixed_size(settings: Settings, places: list[Place]) -> FixedSize:
     """Under `mpiexec` one rank would do several blocks' work, with one block's calls and with caches of its own."""
     spec = settings.spec
     workers = min(spec.limits.workers, spec.blocks)
     cold_percent = round(COLD_PERCENT * (1 - workers / spec.blocks))
-    return FixedSize(even_layout(spec.blocks, workers).tolist(), len(settings.cores.holder), cold_percent)
+    clocks = shared_clocks([place.machine for place in places], workers).tolist()
+    return FixedSize(even_layout(spec.blocks, workers).tolist(), len(settings.cores.holder), cold_percent, clocks)
 
 
 class Placements:
@@ -53,7 +54,7 @@ class Placements:
             Place(opened.machines[task], task, contacts[task][0], contacts[task][1][rank])
             for rank, task in enumerate(opened.owners)
         ]
-        placement = Placement(order.placement, places, _fixed_size(settings), patience_s(settings.spec.stall_s))
+        placement = Placement(order.placement, places, _fixed_size(settings, places), patience_s(settings.spec.stall_s))
         spent = ExitStack()
         if self._segment:
             spent.callback(self._segment.close)

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from ebbtide.model.layout import Groups, PartitionMap
 from ebbtide.model.state import ModelState
-from ebbtide.partition.assignment import even_layout, first_blocks
+from ebbtide.partition.assignment import first_blocks, shared_clocks
 
 TINY_S = 1e-9  # keeps ratios of times finite
 SPARE = 2  # a job with this many blocks to a core can make up for a slow machine, which `mpiexec` would wait for
@@ -48,6 +48,7 @@ class Sample(NamedTuple):
     fixed_s: float  # the slowest workers of the parallel phases, at fixed size on healthy machines
     serial_s: float  # the same of the serial phases
     clocked_s: float  # the slowest of the ranks' clocks in all phases, as the blocks really ran
+    overlap_s: float  # of the clock's waits, what may have been for work that `fixed_s` and `serial_s` have as well
     computed_s: float  # all blocks in all phases, as they really ran
     corrected_s: float  # the same, at the speeds that count in the baseline
     iterations: int = 1
@@ -60,6 +61,7 @@ class Sample(NamedTuple):
         """
         if (waits_s := clock_s - self.clocked_s) < 0:
             return (self.fixed_s + self.serial_s) * waits_s / self.clocked_s
+        waits_s = max(waits_s - self.overlap_s, 0.0)
         # As much of the wait as can have been for other ranks' computing follows the speed of the machines.
         computing_s = min(waits_s, self.computed_s - self.clocked_s)
         return waits_s + computing_s * (self.corrected_s / (self.computed_s + TINY_S) - 1)
@@ -94,6 +96,7 @@ class FixedSizeTimer:
         self._factors: NDArray[np.float32] | None = None
         self._clocks: Groups | None = None
         self._stretch: Stretch | None = None
+        self._unclocked = 0.0  # the part of a fixed-size core's blocks that even the fullest clock lacks
         self.set_fixed_size(fixed_size)
 
     def set_fixed_size(self, workers: int) -> None:
@@ -102,9 +105,9 @@ class FixedSizeTimer:
         self._first_blocks = first_blocks(blocks, self.fixed_size)
 
     def update_map(self, layout: PartitionMap) -> None:
-        """Blocks that would share a core at fixed size share a clock, as far as they are on one machine."""
-        cores = even_layout(len(layout.owners), self.fixed_size)
-        self._clocks, self._stretch = Groups(cores * len(layout.names) + layout.hosts), None
+        clocks = shared_clocks(layout.hosts, self.fixed_size)
+        self._clocks, self._stretch = Groups(clocks), None
+        self._unclocked = max(1 - int(np.bincount(clocks).max()) * self.fixed_size / len(clocks), 0.0)
         self.update_speeds(layout)
 
     def update_speeds(self, layout: PartitionMap) -> None:
@@ -135,7 +138,8 @@ class FixedSizeTimer:
         sound, at_fixed_size = (timings, timings) if self._factors is None else timings * self._factors[:, None]
         times = self.phases.parallel.dot(sound)
         fixed_s, serial_s = split.dot(self._slowest(at_fixed_size)).tolist()
-        totals_s = float(self._clocks.busiest(timings).sum()), float(timings.sum()), float(at_fixed_size.sum())
+        clocked_s = float(self._clocks.busiest(timings).sum())
+        totals_s = clocked_s, self._overlap_s(timings, clocked_s), float(timings.sum()), float(at_fixed_size.sum())
         work_s = float(np.add.reduce(times)) + TINY_S
         return Sample(times, wall_s, busiest_s, busiest_serial_s, work_s, fixed_s, serial_s, *totals_s)
 
@@ -152,6 +156,16 @@ class FixedSizeTimer:
         total_s = max(seen.fixed_s + seen.serial_s + seen.beyond_computing_s(clock_s), before.counted_s)
         self._stretch = Stretch(timings, clock_s, before.units + units, total_s)
         return (total_s - before.counted_s) / units
+
+    def _overlap_s(self, timings: NDArray[np.float32], clocked_s: float) -> float:
+        """Where a clock has fewer blocks than a core would, it lacks some of their turns, and has others as waits.
+
+        It lacks at most what a typical core has beyond the fullest clock. All else by which the slowest core exceeds
+        the slowest clock, such as a serial phase of one of its ranks, may be on the clock already.
+        """
+        cores = np.add.reduceat(timings, self._first_blocks, axis=1)
+        lacking_s = self._unclocked and self._unclocked * float(np.sort(cores)[:, (self.fixed_size - 1) // 2].sum())
+        return max(float(cores.max(axis=1).sum()) - clocked_s - lacking_s, 0.0)
 
     def _slowest(self, timings: NDArray[np.float32]) -> NDArray[np.float32]:
         """The time of each phase's slowest fixed-size worker."""

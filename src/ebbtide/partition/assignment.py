@@ -41,6 +41,22 @@ def even_layout(blocks: int, workers: int) -> Owners:
     return np.repeat(np.arange(workers, dtype=np.int32), np.diff(first_blocks(blocks, workers), append=blocks))
 
 
+def shared_clocks(machines: Sequence[str] | NDArray[np.integer], workers: int) -> NDArray[np.int64]:
+    """Takes each block's machine. Numbers the groups that take turns on one critical-path clock, which is a machine's.
+
+    Blocks that would share a core at this fixed size are a group. Those that have been parted form groups of the same
+    size with others on their machine, since such a group waits for the slowest about as long as a real one would.
+    """
+    hosts, cores = np.unique(machines, return_inverse=True)[1], even_layout(len(machines), workers).astype(np.int64)
+    is_parted = np.bincount(cores, hosts != hosts[first_blocks(len(hosts), workers)][cores])[cores] > 0
+    clocks, unused = cores, workers
+    for host in np.unique(hosts[is_parted]):
+        strays = np.flatnonzero(is_parted & (hosts == host))
+        clocks[strays] = unused + np.arange(len(strays)) // (len(hosts) // workers)
+        unused += len(strays)
+    return clocks
+
+
 class Neighbours:
     """Who exchanges data with whom. Until a block's partners are known, they are the blocks numbered next to it."""
 
