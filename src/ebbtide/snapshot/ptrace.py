@@ -37,6 +37,7 @@ _FOLLOW_ALL = 0x9F  # forks, vforks, clones, execs and seccomp; and stops at sys
 _OWN_TRACEES = 0x60000000  # __WALL | __WNOTHREAD
 SIGINFO_BYTES = 128
 _MOST_STEPS = 1000
+_SPAN = struct.Struct("qq")  # an `iovec`
 _RESTART_RESULTS = range(-516, -511)
 
 ALL_SIGNALS = b"\xff" * 8
@@ -419,8 +420,8 @@ class Task:
     # Memory.
 
     def _copy(self, name: str, local: "ctypes.Array[ctypes.c_char]", address: int) -> None:
-        here, there = (struct.pack("qq", start, len(local)) for start in (ctypes.addressof(local), address))
-        if syscall(name, self.tid, here, 1, there, 1) != len(local):
+        here, there = _SPAN.pack(ctypes.addressof(local), size := len(local)), _SPAN.pack(address, size)
+        if syscall(name, self.tid, here, 1, there, 1, 0) != size:
             raise call_error(name, errno.EFAULT)
 
     def read(self, address: int, size: int) -> bytes:

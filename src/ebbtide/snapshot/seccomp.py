@@ -73,7 +73,7 @@ def program(*stops: Mapping[str, When]) -> bytes:
 
 def holds(when: When, arguments: Sequence[int]) -> bool:
     """Whether this is a reason for which a call has stopped. It may have several."""
-    return any(all(test.holds(arguments) for test in tests) for tests in when)
+    return bool(when) and any(all(test.holds(arguments) for test in tests) for tests in when)
 
 
 def stop_from_now_on(task: Task, registers: Registers, names: Sequence[str]) -> bool:
