@@ -1,6 +1,6 @@
 # A job gets less than its claim beside a greedy neighbour
 
-Status: open
+Status: fixed
 
 **Found by** an independent tester (a model), who [put back the old form of a test](../eased-tests.md).
 
@@ -11,7 +11,6 @@ Two more runs gave 0.76 and 0.80, and a quiet host [gave 0.80 to 0.84](../one-ru
 The rest was idle: one job stood at its barrier, while only one worker of the other could run. Of what the job held, 0.02 to 0.06 went on handing cores over.
 The claims add up to all the cores, so all of that comes out of the job with more slack. This is a replay's way of sharing cores, by turns.
 
-**No fix was tried.** Sharing the loss would take it from the urgent job's claim. Leaving a tenth of each machine unclaimed is left to try.
-A job that the shortfall would make late [now goes back to whole cores in time](sharing-makes-a-job-late.md).
+**Fix.** Claims are gone, so no job is promised a number of shared cores. One that falls behind weighs more on its machines, and is given more room.
 
-**Test.** `tests/known_issues/test_claims.py`. It demands the whole claim, since 0.7 passes or fails with the host's load.
+**Cost.** What a job gets beside a greedy neighbour is no longer bounded at any moment. Only its end is promised.

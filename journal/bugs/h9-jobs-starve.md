@@ -35,6 +35,9 @@ have one only with machines overbooked by up to 5%. Two have one that the alloca
 each moved worker must fit before any other has left, as in a real pass. It places one of the two. The other needs a plan that spans several
 rounds of moves. A solver in the controller's pass would thus help one pool in 110, so it was left out.
 
+Since claims went, a sharing job's room is no guarantee. So where no machine can be added, the workers that make way may now squeeze their new neighbours to three
+quarters of their room. No job loses a worker. Of the 110 pools among the tests, 10 waited without that, and 2 do with it.
+
 **Cost.** Machines that come free are kept idle for a pin that waits for lent cores, as they are for a new job.
 
 **A test was wrong.** `test_slots_gather_for_the_job_with_least_slack` had a pin keep another job below its fixed size, which is the bug.

@@ -251,13 +251,12 @@ def test_no_job_loses_a_worker_for_one_that_waits_behind_fractions_of_cores(stag
     sharer = place(pool, "sharer", dict.fromkeys(machines, 1), cores=2.4)
     sharer.limits, new = Limits(3, 1, 4), pool.submit("new", 1)
     new.stage = stage
-    pool.run(100)
-    assert (sharer.size, pool.wait_of(new).cause) == (4, Cause.QUOTA)
-    sharer.wants = 3
     pool.until(lambda: new.size == 1, within_s=20)
+    pool.run(100)
+    assert (sharer.size, len(sharer.members)) == (4, 3)
 
 
-SEEDS_THAT_WAIT = [1, 10, 11, 13, 22, 52, 60, 66, 82, 86, 87, 89, 104, 108]  # expected failures, in the known issues
+SEEDS_THAT_WAIT = [10, 108]  # expected failures, in the known issues
 
 
 @pytest.mark.parametrize("seed", [seed for seed in range(110) if seed not in SEEDS_THAT_WAIT])

@@ -338,7 +338,8 @@ class Placement:
         movers = self._tenants if self._supply.is_full else willing
         if not (self._supply.is_full or (movers and tenant.demand.stage is Stage.NEW and not self._supply.coming)):
             return False
-        return GapJoiner(self._occupancy, tenant, movers, self._closed).make_room(count) and not self._supply.is_full
+        joiner = GapJoiner(self._occupancy, tenant, movers, self._closed, may_squeeze=self._supply.is_full)
+        return joiner.make_room(count) and not self._supply.is_full
 
     def _cores_for(self, tenant: Tenant, workers: int) -> float:
         """The cores of new machines that so many workers take, with the fractions that they cannot use."""

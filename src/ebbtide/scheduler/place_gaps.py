@@ -17,22 +17,33 @@ SPARE_MACHINES = 12  # that are tried, beyond one for each worker that waits
 class GapJoiner:
     """Makes room for one tenant's workers."""
 
-    def __init__(self, occupancy: Occupancy, waiting: Tenant, tenants: Sequence[Tenant], closed: Container[str]):
-        """No running job is moved to a `closed` machine, though one that recovers may be offered it."""
-        self._occupancy, self._waiting, self._closed = occupancy, waiting, closed
+    def __init__(
+        self,
+        occupancy: Occupancy,
+        waiting: Tenant,
+        tenants: Sequence[Tenant],
+        closed: Container[str],
+        may_squeeze: bool,
+    ):
+        """No running job is moved to a `closed` machine, though one that recovers may be offered it.
+
+        If no machine can be added, it `may_squeeze` sharing workers in beside others, or the job would wait for ever.
+        """
+        self._occupancy, self._waiting, self._closed, self._may_squeeze = occupancy, waiting, closed, may_squeeze
         ready = (t for t in tenants if t.demand.stage is Stage.RUNNING and not t.demand.busy)
         others = (t for t in ready if t.demand is not waiting.demand)
         movable = (
             t for t in others if not t.whole or (t.demand.width < waiting.demand.width and not t.demand.anchored)
         )
         self._movable = sorted(movable, key=lambda tenant: -tenant.wants)
+        self._kept: list[str] = []  # the machine of each waiting worker that has room so far
         self._moves: list[tuple[Tenant, str, str]] = []
 
     def make_room(self, count: int) -> bool:
         """Keeps room for all `count` workers, which is free once the moves have ended. Or changes nothing."""
         occupancy, demand, share = self._occupancy, self._waiting.demand, self._waiting.wants
         emptiest = chain.from_iterable(occupancy.vacancies(demand.arithmetic).groups(0.0))
-        kept: list[str] = []
+        kept = self._kept
         for machine in list(islice(emptiest, count + SPARE_MACHINES)):
             while len(kept) < count and self._clear(machine):
                 occupancy.overbook(machine, share)
@@ -63,11 +74,16 @@ class GapJoiner:
         return is_clear()
 
     def _gap_for(self, tenant: Tenant, source: str) -> str | None:
-        """The fullest other machine that has room for one of the tenant's workers."""
-        groups = list(self._occupancy.candidates(tenant, wanted=True))
-        unfit = (source, *tenant.demand.barred)
-        fullest = (m for m in chain.from_iterable(reversed(groups)) if m not in unfit and m not in self._closed)
-        return next((machine for machine in fullest if self._occupancy.room(tenant, machine)), None)
+        """The fullest other machine that has room for one of the tenant's workers, or else the least squeezed."""
+        occupancy, unfit = self._occupancy, (source, *tenant.demand.barred)
+        fullest = chain.from_iterable(reversed(list(occupancy.candidates(tenant, wanted=True))))
+        choices = (machine for machine in fullest if occupancy.room(tenant, machine))
+        gap = next((machine for machine in choices if machine not in unfit and machine not in self._closed), None)
+        if gap or tenant.whole or not self._may_squeeze:
+            return gap
+        emptiest = chain.from_iterable(occupancy.candidates(tenant, wanted=False))
+        choices = (m for m in emptiest if m not in self._kept and occupancy.room(tenant, m, wanted=False))
+        return next((machine for machine in choices if machine not in unfit and machine not in self._closed), None)
 
     def _move(self, tenant: Tenant, source: str, target: str) -> None:
         self._occupancy.shift(tenant, source, -1)
