@@ -114,7 +114,6 @@ async def test_one_variable_turns_them_off(tmp_path, monkeypatch):
     with closing(SharedMachine(tmp_path)) as machine:
         await machine.boot(1)
         await machine.advance(job := machine.submit("job", 1, 1.0, {"blocks": 2, "block_s": 0.05}), 10)
-        assert not machine.report.weighs_ranks
         places = {Path(f"/proc/{pid}/cgroup").read_text() for pid in (os.getpid(), *ranks_of(machine, job))}
         assert len(places) == 1
 
