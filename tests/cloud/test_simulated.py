@@ -304,7 +304,7 @@ async def test_no_agent_outlives_a_cloud_that_is_killed_as_it_starts_one(bench):
     with contextlib.suppress(CloudError):
         await cloud.launch("t", 1, bench.bootstrap)
     await until(lambda: bench.process.poll() is not None)
-    agent = int((bench.folder / "pid").read_text())
+    agent = int((bench.folder / "pid").read_text().split()[0])
     try:
         await until(lambda: not state(agent), timeout_s=10)
     except TimeoutError:

@@ -13,7 +13,7 @@ from ebbtide.protocol.agent_settings import USUAL_NOTICE_S
 
 NOTICE_PART = 0.1  # of the time limit. A replacement may have to wait in the queue, and waiting costs nothing
 LONGEST_NOTICE_S = 1800.0
-_FORMAT = "%j|%i|%T|%V|%S|%e|%N|%h|%r|%Z"  # the reason and the folder come last, since they are free text
+_FORMAT = "%j|%i|%T|%V|%S|%e|%N|%r|%Z"  # the reason and the folder come last, since they are free text
 
 
 class Stage(Enum):
@@ -46,7 +46,6 @@ class Allocation:
     started_at: float
     ends_at: float  # while it runs, this is the end of its time limit, or of a preemption's grace time
     node: str  # empty if it has never had one
-    has_own_cpus: bool  # a partition may force jobs to share them, even one that asks for a node to itself
     reason: str  # one of Slurm's reason codes, which an explanation may follow
     folder: str  # its working folder, which is the `SharedFolder` of its launch
 
@@ -100,9 +99,9 @@ def _time(text: str) -> float:
 
 def _parse(line: str) -> Allocation:
     try:
-        token, id, state, submitted, started, ends, node, sharing, rest = line.split("|", _FORMAT.count("|") - 1)
+        token, id, state, submitted, started, ends, node, rest = line.split("|", _FORMAT.count("|") - 1)
         reason, _, folder = rest.partition("|/")
         times = float(submitted), _time(started), _time(ends)
-        return Allocation(token, id, state, *times, node, sharing == "NO", reason, f"/{folder}")
+        return Allocation(token, id, state, *times, node, reason, f"/{folder}")
     except ValueError:
         raise CloudError(f"cannot read this line of squeue: {line!r}") from None

@@ -18,7 +18,6 @@ class GuestSettings(Struct, frozen=True, forbid_unknown_fields=True):
     folder: str
     bootstrap: Bootstrap
     slots: int
-    exclusive: bool
     notice_s: float | None
     programs: str | None  # where the controller has Slurm's commands. A login shell may drop that folder from PATH
 

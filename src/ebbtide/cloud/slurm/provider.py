@@ -150,7 +150,6 @@ class SlurmProvider:
             str(folder.path),
             bootstrap,
             spec.slots_per_machine,
-            spec.exclusive,
             spec.notice_s,
             self._commands.folder(),
         )

@@ -7,7 +7,8 @@ from typing import NamedTuple
 
 from ebbtide.launcher.cores.table import CoreTable
 
-LOOK_EVERY_S = 0.25
+# A look takes 0.5 ms with cold caches. So it is mostly made as a round ends, when the same clocks are read anyway.
+SHORTEST_LOOK_GAP_S, LONGEST_LOOK_GAP_S = 0.7, 1.25
 
 
 class Reading(NamedTuple):

@@ -7,9 +7,9 @@ time too. A rank that only spins while nobody waits for its CPU counts as idle.
 
 from pathlib import Path
 
+from ebbtide.launcher.cores.floating import LONGEST_LOOK_GAP_S
 from ebbtide.launcher.cores.table import CoreTable
 
-POSTED_WITHIN_S = 0.5  # workers post their use this late at most, so one reading may owe that much to the next
 TICK_S = 0.01  # USER_HZ, the unit of /proc/stat
 
 
@@ -38,7 +38,7 @@ class IdleMeter:
             known = (cpu for cpu in cpus if cpu in kernel_idle_s and cpu in self._kernel_idle_s)
             found_s = sum(kernel_idle_s[cpu] - self._kernel_idle_s[cpu] for cpu in known)
             idle_s = min(idle_s, max(found_s, 0.0) + spun_s - self._spun_s)
-        most_s = len(table.holder) * POSTED_WITHIN_S
+        most_s = len(table.holder) * LONGEST_LOOK_GAP_S  # use is posted late, so one reading may owe the next
         self._left_s = min(max(self._left_s - idle_s, -most_s), most_s)
         self.core_s, self.idle_s = self.core_s + len(table.holder) * passed_s, self.idle_s + idle_s
         self._read_at, self._kernel_idle_s, self._taken_s, self._spun_s = now, kernel_idle_s, taken_s, spun_s
