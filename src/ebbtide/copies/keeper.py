@@ -91,7 +91,12 @@ class Keeper:
         self._of_recorded: _Index | None = None
         self._of_task: dict[int, _Index] = {}  # the last rank that each worker has given to the newest copy
         self._is_closed = False
-        self.is_short = False  # of memory, when a copy was last recorded
+        self._was_short = False  # of memory, when a copy was last recorded
+
+    @property
+    def is_short(self) -> bool:
+        """Whether it has given memory back, and will again. The worker then gives back its own."""
+        return self._was_short and self.room.is_short
 
     def get(self, wanted: Get) -> tuple[list[memoryview], bytes]:
         """Returns the pages and the tail."""
@@ -126,10 +131,10 @@ class Keeper:
     def follow(self, recorded: Stamp) -> None:
         """The controller has recorded this copy, so no rollback will need an older one."""
         with self._lock:
-            self.is_short = self.room.is_short
+            self._was_short = self.room.is_short
             if recorded >= self._newest and not self._arriving:  # or else the next copy drops them
                 self._keep_only(recorded)
-                if self.is_short:
+                if self._was_short:
                     self._give_back(self._free)
 
     def close(self) -> None:

@@ -21,7 +21,7 @@ from ebbtide.transport.network import Network
 from ebbtide.transport.stream import Stream, framed
 
 _PAGES_A_READ = 4096
-_TIMED_PAGES = 2048  # of an arrival's fresh ones, if it has so many
+_FEWEST_TIMED, _MOST_TIMED = 2048, 16384  # of an arrival's fresh pages
 _LONGEST_READ_S = STALL_S / 4  # the worker hears nothing meanwhile
 _decode_request = msgspec.msgpack.Decoder(Put | Get).decode
 
@@ -92,10 +92,10 @@ def _answer(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> Non
 
 
 def _time_fresh_pages(keeper: Keeper, arrival: Arrival) -> None:
-    if len(arrival.fresh) >= _TIMED_PAGES:
+    if len(slots := arrival.fresh[:_MOST_TIMED]) >= _FEWEST_TIMED:
         began_s = time.thread_time()
-        np.frombuffer(keeper.pages, np.uint8)[arrival.fresh[:_TIMED_PAGES] * PAGE_BYTES] = 0
-        keeper.room.note_fresh(_TIMED_PAGES * PAGE_BYTES, time.thread_time() - began_s)
+        np.frombuffer(keeper.pages, np.uint8)[slots * PAGE_BYTES] = 0
+        keeper.room.note_fresh(len(slots) * PAGE_BYTES, time.thread_time() - began_s)
 
 
 def _read_from_worker(pid: int, address: int, arrival: Arrival, pages: memoryview) -> int:
