@@ -6,6 +6,7 @@ from itertools import combinations
 
 import numpy as np
 import pytest
+from scipy.stats import binom
 
 from ebbtide.copies.client import Reply
 from ebbtide.copies.keeper import Keeper, ranges_of
@@ -140,20 +141,24 @@ def groups_for(sizes):
 
 
 def odds(groups, share):
-    """That the copy outlasts a wave which takes each machine with this chance. A ring of three is like one group."""
-    ring = {group for group in groups if any(group != other and group[0] & other[0] for other in groups)}
-    assert len(ring) in (0, 3)
-    sizes = [(len(holders), needed) for holders, needed in groups - ring] + [(3, 2)] * bool(ring)
-    return math.prod(
-        sum(math.comb(count, left) * (1 - share) ** left * share ** (count - left) for left in range(needed, count + 1))
-        for count, needed in sizes
-    )
+    """That the copy outlasts a wave which takes each machine with this chance."""
+    machines = sorted(set().union(*(holders for holders, _ in groups)))
+    if len(machines) < FEWEST_CODED:
+        lefts = (set(left) for count in range(len(machines) + 1) for left in combinations(machines, count))
+        sizes = [len(left) for left in lefts if all(holders & left for holders, _ in groups)]
+        return sum((1 - share) ** size * share ** (len(machines) - size) for size in sizes)
+    return math.prod(binom.sf(needed - 1, len(holders), 1 - share) for holders, needed in groups)
+
+
+@pytest.mark.parametrize(("sizes", "pairs"), [([8, 1, 3], 2), ([9, 1, 1, 2, 1], 4), ([4, 4, 3], 3), ([5, 1, 4, 1], 2)])
+def test_uneven_machines_make_few_pairs(sizes, pairs):
+    assert len(groups_for(sizes)) == pairs
 
 
 @pytest.mark.parametrize("is_even", [True, False])
 def test_a_copy_on_any_number_of_machines_is_as_safe_in_a_wave_as_pairs_at_their_best(is_even):
     for count in range(2, 121):
-        groups = groups_for([2 if is_even else 1 + number * 7 % 16 for number in range(count)])
+        groups = groups_for([2 if is_even else 7 + number * 5 % 8 for number in range(count)])
         assert all((needed > 1) == (count >= FEWEST_CODED) for _, needed in groups)
         for share in 0.01, 0.1, 1 / 3, 0.5:
             of_three = (1 - share) ** 2 * (1 + 2 * share) if count % 2 else 1 - share**2

@@ -199,20 +199,32 @@ def choose_groups(machines: Mapping[int, str], sound: list[str]) -> dict[int, li
 def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict[int, list[str]]:
     """For each worker: its own machine, a partner, and a reserve in case one of those fails.
 
-    Machines with about as many workers are each other's partners, and an odd one makes a ring of three. Any further
-    pair that held a rank would be one more whose loss takes the copy. An own machine that will not last is the reserve.
+    An own machine that will not last is only the reserve.
     """
-    sizes = Counter(machines.values())
-    ring = sorted(lasting.intersection(sizes), key=lambda machine: (-sizes[machine].bit_length(), machine))
-    partners = {machine: ring[place ^ 1] for place, machine in enumerate(ring[: len(ring) // 2 * 2])}
-    if len(ring) % 2 and len(ring) > 1:
-        partners |= {ring[-2]: ring[-1], ring[-1]: ring[-3]}
-    others, chosen = sorted(lasting.difference(ring)), {}
+    sizes = Counter(machine for machine in machines.values() if machine in lasting)
+    ring = sorted(sizes, key=lambda machine: (-sizes[machine].bit_length(), machine))  # which few moves change
+    partners, others, chosen = _partners(ring, sizes), sorted(lasting.difference(ring)), {}
     for task, own in machines.items():
-        first = ring.index(partners[own]) if own in partners else task % max(len(ring), 1)
+        choices = partners.get(own, ring)
+        first = ring.index(choices[task % len(choices)]) if choices else 0
         some = [machine for machine in [*ring[first:], *ring[:first], *others] if machine != own][:HOLDERS]
         chosen[task] = [own, *some] if own in lasting else [*some, own]
     return chosen
+
+
+def _partners(ring: list[str], sizes: Mapping[str, int]) -> dict[str, list[str]]:
+    """The loss of any two partners takes the copy, so each machine has as few as keep the load about even.
+
+    A machine with half of the workers is the partner of all others. Otherwise they make pairs, or a ring of three.
+    """
+    if len(ring) < 2:
+        return {}
+    if 2 * sizes[largest := max(ring, key=sizes.__getitem__)] >= sum(map(sizes.__getitem__, ring)):
+        smaller = [machine for machine in ring if machine != largest]
+        return {largest: smaller} | {machine: [largest] for machine in smaller}
+    if len(ring) == 3:
+        return {ring[place - 1]: [machine] for place, machine in enumerate(ring)}
+    return {ring[0]: [ring[1]], ring[1]: [ring[0]]} | _partners(ring[2:], sizes)
 
 
 def near_their_copies(
