@@ -1,5 +1,7 @@
 # Late jobs on rough hosts
 
+The simulator that this describes was replaced by [a model of measured load](simulating-measured-load.md).
+
 **Problem.** On 984 one-core hosts seven jobs were late ([fleet-run.md](fleet-run.md)). Beside the shadow clock we blamed
 the pool, which moved a job to empty a machine whatever its slack. The simulator charged every job the same small prices,
 so it could show none of this.

@@ -1,5 +1,7 @@
 # Simulating shared cores
 
+The simulator that this describes was replaced by [a model of measured load](simulating-measured-load.md).
+
 ## The problem
 
 In 0.3.0 simulated jobs never touched each other, so each could run alone in its own process. With shared cores, a job's iteration depends on every neighbour

@@ -1,5 +1,7 @@
 # Making the simulator fast enough to be honest
 
+The simulator that this describes was replaced by [a model of measured load](simulating-measured-load.md).
+
 `swings` has 3.8 million iterations and 3 billion block costs, and we wanted the real gauge and policy to see every one
 of them: a model of the policy would only show that the model works.
 

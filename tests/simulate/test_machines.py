@@ -4,10 +4,10 @@ import dataclasses
 
 import pytest
 
-from ebbtide.autoscale.priority import weights
+from ebbtide.autoscale.priority import IDLE_BELOW, weights
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.job import VirtualJob
-from ebbtide.lab.simulate.machines import Machines
+from ebbtide.lab.simulate.machines import IDLE_WEIGHT, Machines
 from ebbtide.lab.workload.format import Hot, Job, Noise
 from tests.autoscale.rig import LIGHT_RANKS
 
@@ -79,6 +79,9 @@ def test_a_full_machine_is_divided_by_the_agents_own_weights(slacks_s):
     for count, slack_s in zip(workers, slacks_s, strict=True):
         bench.add("a" * count, slack_s=slack_s, work_s=1)
     shares = [count * weight for count, weight in zip(workers, weights(slacks_s), strict=True)]
+    shares = [
+        s if w >= IDLE_BELOW else IDLE_WEIGHT * max(shares) for s, w in zip(shares, weights(slacks_s), strict=True)
+    ]
     assert bench.periods_s() == [sum(shares) / share / 8 for share in shares]
 
 

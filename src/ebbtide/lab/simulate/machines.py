@@ -13,13 +13,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from ebbtide.autoscale.priority import HALVING_S, MOST_HALVINGS, MOST_HALVINGS_WITHOUT_SLACK, PLENTY_S
+from ebbtide.autoscale.priority import HALVING_S, IDLE_BELOW, MOST_HALVINGS, MOST_HALVINGS_WITHOUT_SLACK, PLENTY_S
 from ebbtide.lab.simulate.charges import Charges
 
 Floats = NDArray[np.float64]
 
 ROUNDS = 4  # each second, starting from the last second's answer
 LEAST_CORES = 0.01  # are left to sharing jobs, on a machine whose cores are all kept whole
+IDLE_WEIGHT = 0.01  # of a job that runs in idle time, beside its machine's heaviest
 
 PART = np.dtype(
     [
@@ -169,11 +170,13 @@ class _Arrangement:
         return is_same_size and all(one is other for one, other in zip(layouts, self._layouts, strict=True))
 
     def weights(self, slack_s: Floats) -> Floats:
-        """For each pair, the rival's weight over the subject's. It is `priority.weights` for all machines at once."""
+        """For each pair, the rival's weight over the subject's. It is the agents' rule, for all machines at once."""
         ease, least = (PLENTY_S / HALVING_S * np.arcsinh(slack_s / PLENTY_S))[self.job], np.full(self._machines, np.inf)
         np.minimum.at(least, self.machine[self.shares], ease[self.shares])
         most = np.minimum(np.maximum(ease, 0) + MOST_HALVINGS_WITHOUT_SLACK, MOST_HALVINGS)
-        weight = self.workers * 0.5 ** np.clip(ease - least[self.machine], 0, most)
+        each, heaviest = 0.5 ** np.clip(ease - least[self.machine], 0, most), np.zeros(self._machines)
+        np.maximum.at(heaviest, self.machine, each * self.workers * self.shares)
+        weight = np.where(each < IDLE_BELOW, IDLE_WEIGHT * heaviest[self.machine], each * self.workers)
         ratios: Floats = weight[self.rival] / weight[self.subject]
         return ratios
 
