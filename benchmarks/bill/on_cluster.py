@@ -78,11 +78,12 @@ def run_fleet(
     watches, usage = {case.name: Watch() for case in cases}, Usage(cluster.config.directory)
     began = looked_at = shown_at = working_at = time.time()
     empty_s, held = 0.0, []
+    configs = {case.name: case.config(slowness, policy) for case in cases}
 
     def submit(case: Case) -> None:
         time.sleep(case.entry.begins * seconds)
         with cluster.client() as own:
-            own.submit_config(case.config(slowness, policy))
+            own.submit_config(configs[case.name])
 
     with cluster.client() as client, ThreadPoolExecutor(len(cases)) as threads:
         speed, submissions = client.fleet().speed, [threads.submit(submit, case) for case in cases]

@@ -28,7 +28,7 @@ class Advised:
         solver = self.solver
         solver.step(**trouble)
         facts = solver.now, solver.now, solver.limits, solver.size, solver.size, BOOT_S
-        situation = Situation(*facts, need=self.need, machine_cores=8, **self.facts)
+        situation = Situation(*facts, need=self.need, **self.facts)
         recommendation = self.policy.decide(replace(solver.model.load(), **self.load), situation)
         msgspec.msgpack.encode(recommendation)  # fails on a stray NumPy scalar
         self.need = recommendation.sharing and recommendation.sharing.need

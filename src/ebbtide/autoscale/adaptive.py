@@ -21,13 +21,18 @@ FIRST_SAMPLES = 4  # at fixed size, before anything is decided,
 FIRST_S = 15.0  # and for this long
 TREND_S, RECENT_S = 60.0, 15.0  # the memories of the moving averages
 # A tight job waits more often than this, in real seconds, or computes for more than this part of its time.
-LEAST_WAIT_GAP_S, MOST_BUSY = 0.008, 0.92
+LEAST_WAIT_GAP_S, MOST_BUSY = 0.004, 0.9
 HYSTERESIS = 1.25  # a job that shares goes on doing so until it is this much tighter
 MOST_CROSSING = 0.02  # of its time may go on crossing the network, for a job to be spread over machines
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
-# Machines are levelled a worker at a time. So a job with spare ranks takes more workers, each about this part of a
-# machine at fixed size, but no more than so many for each core of its fixed size.
-WORKER_PART, MOST_WIDTH = 1 / 24, 3
+# A job with no slack is given room for at least this part of its fixed size, in case its load leaps. That falls to
+# nothing as its slack comes to last for a boot.
+RESERVE, RESERVE_WITH_SPARE_RANKS = 0.75, 0.6
+BEHIND_S = (
+    15.0  # a job that is further behind takes more workers if it has spare ranks, or else does not begin to share
+)
+# A job that cannot catch up soon stops sharing if it takes this many times its allowed time, though it has room.
+DEAR, DEAR_FOR_S = 1.15, 20.0
 RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time
 
 
@@ -78,25 +83,42 @@ class Adaptive:
         busy = trend.need * limits.stretch / limits.workers
         if (1 - busy) * leniency < 1 - MOST_BUSY and not situation.has_spare_ranks:
             return f"it computes for {min(busy, 1):.0%} of its time, so it has little to lend"
-        return "it has lost time on shared cores" if self._loses_by_sharing(load, situation) else None
+        if self._loses_by_sharing(load, situation):
+            return "it has lost time on shared cores"
+        is_behind = situation.slack_s(load) < -2 * BEHIND_S
+        if is_behind and situation.need is None and not situation.has_spare_ranks:
+            return "it is behind, and could not make up for waiting for cores"
+        return None
 
     def _loses_by_sharing(self, load: Load, situation: Situation) -> bool:
-        """Whether a job with no slack has gone on losing time in waits for cores, for longer than more take to come."""
-        recent, now = self._recent, situation.now
-        lost_s = recent.wall_s - recent.allowed_s
-        is_losing = situation.need is not None and situation.slack_s(load) < 0 < lost_s < recent.core_wait_s
+        """Whether a job with no slack goes on losing time for want of whole cores, and not for want of room.
+
+        It is slow to conclude that. Its whole cores are lost to its neighbours, which may then lose time too.
+        """
+        recent, now, slack_s, machines = self._recent, situation.now, situation.slack_s(load), situation.machines_load
+        has_all_room = self._trend.need >= thresholds(slack_s, situation).upper * situation.limits.workers
+        is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
+        is_losing = situation.need is not None and slack_s < 0 < recent.wall_s - recent.allowed_s
+        is_losing &= has_all_room or (is_dear and not situation.has_spare_ranks)
+        patience_s = DEAR_FOR_S if is_dear and not situation.has_spare_ranks else situation.boot_s + NOTICE_S
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
-        if now - self._losing_since > situation.boot_s + NOTICE_S:
+        if now - self._losing_since > patience_s:
             self._whole_until, self._retry_s = now + self._retry_s, 2 * self._retry_s
         return now < self._whole_until
 
     def _share(self, load: Load, situation: Situation) -> Recommendation:
-        fixed, need = situation.limits.workers, self._trend.need
-        lower, upper = thresholds(situation.slack_s(load), situation)
+        fixed, need, slack_s = situation.limits.workers, self._trend.need, situation.slack_s(load)
+        upper = thresholds(slack_s, situation).upper
+        reserve = RESERVE_WITH_SPARE_RANKS if situation.has_spare_ranks else RESERVE
+        cores = max(need / upper, reserve * fixed * min(1 - slack_s / (situation.boot_s + NOTICE_S), 1))
         is_packed = self._crossing_part(load, situation) > MOST_CROSSING
-        size = max(situation.clamp(fixed if is_packed else _width(load, situation)), situation.memory_floor(load))
+        # A worker's ranks may run on several cores at once, but room is given for no more than one.
+        has_grown = situation.size > fixed
+        is_behind = slack_s < (BEHIND_S if has_grown else -BEHIND_S) and (has_grown or need > fixed / MOST_CORES)
+        grows = is_behind and situation.has_spare_ranks and not is_packed
+        size = max(situation.clamp(math.ceil(MOST_CORES * fixed) if grows else fixed), situation.memory_floor(load))
         least = situation.memory_share(load, size)
-        cores = max(min(need / upper, MOST_CORES * fixed if situation.has_spare_ranks else fixed), least * size)
+        cores = min(max(cores, least * size), size)
         sharing = Sharing(cores, need, self._recent.use, least, is_packed, situation.has_spare_ranks)
         # A machine's thresholds are those of all its jobs together.
         present, upper = situation.machines_load or (need / fixed, upper)
@@ -115,11 +137,3 @@ class Adaptive:
         """The part of the job's time that its messages would take, if all of them crossed the network."""
         sending_s = load.sent_bytes / load.size / NETWORK_BYTES_PER_S * situation.speed
         return (self._trend.waits * situation.round_trip_s / 2 + sending_s) / self._iteration_s(load)
-
-
-def _width(load: Load, situation: Situation) -> int:
-    """The workers of a job that is spread."""
-    fixed = situation.limits.workers
-    most = fixed * min(max(1 / (WORKER_PART * situation.machine_cores), 1), MOST_WIDTH)
-    wide = max(math.ceil(situation.ranks / math.ceil(situation.ranks / most)), fixed)
-    return wide if wide * situation.memory_share(load, wide) <= fixed else fixed

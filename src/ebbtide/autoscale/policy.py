@@ -34,7 +34,6 @@ class Situation(Struct, frozen=True):
     need: float | None = None  # as last recorded, if it shares cores; None if each worker has a whole one
     machines_load: MachinesLoad | None = None  # if it shares
     ranks: int = 0
-    machine_cores: int = 1  # of a typical machine
     speed: float = 1.0  # policy seconds to a real one
     round_trip_s: float = 0.0  # measured: between two machines
     ending_s: float = 0.0  # what storing a large job's final states is expected to take
@@ -43,7 +42,7 @@ class Situation(Struct, frozen=True):
 
     @property
     def has_spare_ranks(self) -> bool:
-        return self.ranks >= 2 * self.limits.workers
+        return self.limits.has_spare(self.ranks)
 
     def clamp(self, size: int) -> int:
         return min(max(size, self.limits.min_workers), self.limits.max_workers)

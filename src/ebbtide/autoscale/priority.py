@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 
 HOPELESS_S = 120.0  # policy seconds. A job is most urgent when it is this far behind
+CATCH_UP_S = 15.0  # a job with spare ranks counts as having this much more slack, since it alone can regain it quickly
 # Near a slack of 0, each `HALVING_S` more halves a job's weight. Far beyond `PLENTY_S`, a share of the slack does.
 HALVING_S, PLENTY_S = 1.0, 4.0
 MOST_HALVINGS = 5  # below the neediest job, so that every job gets on
@@ -15,9 +16,9 @@ MOST_HALVINGS_WITHOUT_SLACK = 2  # so that a job which stays late cannot make th
 IDLE_BELOW = 0.25  # a job that weighs less than this runs in the time that the others leave
 
 
-def counted_slack_s(slack_s: float) -> float:
+def counted_slack_s(slack_s: float, has_spare_ranks: bool = False) -> float:
     """Going first cannot save a job that is far behind, so that one counts as if it had merely no slack."""
-    return max(slack_s, min(-slack_s - 2 * HOPELESS_S, 0.0))
+    return max(slack_s, min(-slack_s - 2 * HOPELESS_S, 0.0)) + CATCH_UP_S * has_spare_ranks
 
 
 def weights(slacks_s: Sequence[float]) -> list[float]:

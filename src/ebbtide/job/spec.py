@@ -34,6 +34,10 @@ class Limits(Struct, frozen=True):
     priority: int = 0  # the highest starts first
     preemptible: bool = False  # it may be suspended for a job that is ahead of it, and then resumes by itself
 
+    def has_spare(self, ranks: int) -> bool:
+        """Whether a job of so many ranks can run much faster than at its fixed size."""
+        return ranks >= 2 * self.workers
+
 
 class Interpreter(Struct, frozen=True):
     """The Python that a job runs, as its submitter has it."""

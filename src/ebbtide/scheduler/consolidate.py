@@ -22,6 +22,7 @@ SPARE_CANDIDATES = 8  # machines that are tried for emptying, beyond the number 
 MOST_EMPTYING = 250  # machines with workers that are tried in one pass. More would only wait for their moves.
 WORKER_MOVE_SLOT_S = 8.0  # what moving one core's workers is taken to cost, in slot-seconds
 PAUSES_APART = 100.0  # a job with less slack is moved once in this many pauses, which costs it 1% of its time
+EMPTYING_PAUSES_APART = 20.0  # or this many if it shares, and a machine can then go
 # Once this many machines could go, and the idle cores are this part of those that jobs want, a job that is behind by
 # more than a pause, and by more than `FAR_BEHIND_S`, is moved too. One that is less behind usually catches up.
 FAR_BEHIND_S = 60.0
@@ -57,10 +58,10 @@ class HandoffHistory:
                     freeing += extra
         return freeing, stuck
 
-    def affordable(self, now: float, demand: Demand) -> bool:
+    def affordable(self, now: float, demand: Demand, pauses_apart: float = PAUSES_APART) -> bool:
         """Whether the job may be moved merely to save money or to even out the machines."""
         can_catch_up = demand.sharing is not None and demand.sharing.has_spare_ranks
-        apart_s = PAUSES_APART * demand.pause_s / (2 if can_catch_up else 1)
+        apart_s = pauses_apart * demand.pause_s / (2 if can_catch_up else 1)
         return demand.has_slack_to_move or self.still_s(now, demand) >= apart_s
 
     def still_s(self, now: float, demand: Demand) -> float:
@@ -98,7 +99,10 @@ class Consolidator:
             is_packed = demand.sharing is None or demand.sharing.is_packed
             stays = demand.anchored or (is_packed and need.shared >= 2 * supply.slots)
             is_late_anyway = demand.slack_s <= -max(demand.pause_s, FAR_BEHIND_S)
-            if stays or not (self._history.affordable(now, demand) or (is_wasteful and is_late_anyway)):
+            if stays or not (
+                self._history.affordable(now, demand, EMPTYING_PAUSES_APART if demand.sharing else PAUSES_APART)
+                or (is_wasteful and is_late_anyway)
+            ):
                 for machine in (*demand.held, demand.coordinator or ""):
                     if stays or not (demand.busy and machine in chosen):  # it may be leaving that machine now
                         left_s.pop(machine, None)

@@ -17,10 +17,9 @@ from ebbtide.scheduler.supply import Supply
 from ebbtide.scheduler.tenant import Tenant
 
 # A handoff is made only for a gap of so many workers, and of this part of a machine.
-WORTH_WORKERS, WORTH_PART = 2.0, 0.08
-FOLLOWING_WORKERS = 1.2  # the gap for which one more worker goes along
+WORTH_WORKERS, WORTH_PART = 1.3, 0.08
+FOLLOWING_WORKERS = 1.05  # the gap for which one more worker goes along
 OVERFULL_PART = 0.04  # of its cores: a machine that is planned for this much beyond them is relieved of any gap
-CONCENTRATED = 1.4  # times its limit: a job with more workers on one machine is spread by a handoff of its own
 # The least time between a job's handoffs, and the least in pauses: to level machines, and to relieve an overfull one.
 STILL_S, STILL_PAUSES = 60.0, 50.0
 URGENT_STILL_S = 15.0
@@ -69,7 +68,7 @@ class Leveller:
         """Moves the workers beyond its limit."""
         occupancy, workers = self._occupancy, tenant.workers
         limit = occupancy.limit(tenant, tenant.size)
-        if max(workers.values()) <= limit * (1.0 if tenant.reasons else CONCENTRATED):
+        if max(workers.values()) <= limit:
             return
         others, moved = self._idlest(tenant, CHOICE + tenant.size // limit, is_pressed=False), False
         refused: set[str] = set()
@@ -188,7 +187,7 @@ class Leveller:
         def rank(machine: str) -> tuple[bool, bool, bool, bool, float]:
             has_room = needs_room and occupancy.room(tenant, machine) > 0
             is_home = has_room and tenant.is_packed and machine in workers
-            is_spread = workers.get(machine, 0) < CONCENTRATED * limit
+            is_spread = workers.get(machine, 0) < limit
             return has_room, machine not in self._shunned, is_spread, is_home, occupancy.appeal(tenant, machine)
 
         return max(fitting, key=rank, default=None)

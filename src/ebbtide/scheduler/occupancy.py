@@ -23,7 +23,7 @@ from ebbtide.scheduler.tenant import Tenant
 from ebbtide.scheduler.vacancies import Room, RoomIndex, Vacancies
 
 SQUEEZED = 0.75  # of their room is left to sharing jobs, where workers must go somewhere at once
-MOST_OF_A_MACHINE = 0.5  # that a spread job should take, at its fixed size
+MOST_OF_A_MACHINE = 1 / 3  # that a spread job should take, at its fixed size
 
 Cores = defaultdict[str, float]  # by machine
 

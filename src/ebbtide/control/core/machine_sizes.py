@@ -27,10 +27,6 @@ class MachineSizes:
             return self._least_bytes
         return next(map(self._hosts.slot_bytes, self._ledger.settings.offers or ()), 0)
 
-    @property
-    def usual_slots(self) -> int:
-        return self._ledger.settings.slots_per_machine
-
     def reported(self, report: MachineReport) -> None:
         if report.machine not in self._slot_bytes:
             slot_bytes = self._slot_bytes[report.machine] = report.memory_bytes // max(report.slots, 1)

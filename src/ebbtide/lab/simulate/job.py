@@ -111,7 +111,8 @@ class VirtualJob:
     def slack_s(self, now: float) -> float:
         """As its coordinator sends it to the workers."""
         cautious_s = self._bias * self.totals.fixed_s * (1 - self._charges.baseline_doubt)
-        return counted_slack_s(self.job.limits.stretch * cautious_s - self.elapsed_s(now))
+        limits = self.job.limits
+        return counted_slack_s(limits.stretch * cautious_s - self.elapsed_s(now), limits.has_spare(self._ranks.count))
 
     def elapsed_s(self, now: float) -> float:
         return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s

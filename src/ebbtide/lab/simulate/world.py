@@ -234,7 +234,6 @@ class World:
                 need=run.need,
                 machines_load=run.machines_load if run.need else None,
                 ranks=job.job.ranks(),
-                machine_cores=self._settings.slots_per_machine,
                 round_trip_s=self._charges.round_trip_s,
             )
             run.recommendation = run.policy.decide(job.load(), situation)

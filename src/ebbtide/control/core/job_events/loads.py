@@ -51,7 +51,6 @@ def _run_policy(job: Job, now: float, load: Load) -> None:
         need=job.tasks.record.need,
         machines_load=job.sizing.machines_load if job.tasks.record.need else None,
         ranks=job.spec.blocks,
-        machine_cores=context.sizes.usual_slots,
         speed=context.speed,
         round_trip_s=context.agents.round_trip_s * context.speed,
         ending_s=min(job.sizing.ending_s * context.speed, _ENDING_SHARE * allowed_s),
