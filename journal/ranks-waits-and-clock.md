@@ -1,5 +1,7 @@
 # Telling a rank's waits from its work
 
+Loops of tests now sleep on shared cores: see [waiting on shared cores](waiting-on-shared-cores.md).
+
 ## The problem
 
 MPI never tells libfabric that it waits. It only polls. Yet a rank must sleep in a wait, its worker must see a deadlock, and the model needs the work without

@@ -1,5 +1,7 @@
 # Talkative blocks move themselves to idle cores
 
+Roaming has been deleted, since it doubled the time of jobs with few blocks a core. [Waiting on shared cores](waiting-on-shared-cores.md) describes the waits of today.
+
 ## The problem
 
 `groundwater` reduces every millisecond or two, and took 1.26 to 1.41 of `mpiexec`'s time on cores of its own. [Its calls and switches](slowest-cores.md) cost a tenth, and little of that can be had back:
