@@ -221,7 +221,19 @@ def test_directives_are_read_as_slurm_reads_them():
     assert list(map(seconds, times)) == [5400, 90, 5400, 176400, 86460, 0]
 
 
-@pytest.mark.parametrize("line", ["--array=1-9", "-d afterok:7", "hetjob", "-n many", "--time=soon", "-J 'open"])
+@pytest.mark.parametrize(
+    "line",
+    [
+        "--array=9-1",
+        "-a 1-9%0",
+        "-d singleton",
+        "-d afterok",
+        "hetjob",
+        "-n many",
+        "--time=soon",
+        "-J 'open",
+    ],
+)
 def test_a_directive_that_cannot_be_followed_is_refused_with_its_line(line):
     with pytest.raises(ConfigError, match=f"job.sh, line 2: cannot follow `#SBATCH {line}`"):
         read_directives("job.sh", f"#!/bin/sh\n#SBATCH {line}\n")

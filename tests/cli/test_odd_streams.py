@@ -20,8 +20,8 @@ main.main()
 SHIP_AND_PRINT = """
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.job.loading import shipping
-read_again = shipping._crc_of
-shipping._crc_of = lambda path: print("a remark", flush=True) or read_again(path)
+read_again = shipping.read_small
+shipping.read_small = lambda *given: print("a remark", flush=True) or read_again(*given)
 prepare(JobConfig(command=["true"], workers=1))
 """
 

@@ -2,6 +2,7 @@
 
 import io
 import os
+from contextlib import nullcontext
 from types import SimpleNamespace
 
 import h5py
@@ -66,5 +67,27 @@ def test_an_input_whose_filter_is_unknown_is_tried_with_hdf5plugin_and_then_refu
         dataset.id.write_direct_chunk((0,), bytes(8))
     monkeypatch.setattr(upload, "importlib", SimpleNamespace(import_module=(imported := []).append))
     with pytest.raises(ClientError, match=r"cannot read the input .*u\.h5"):
-        upload._store(upload._DiscardedObjects(), upload.LargeFiles(None, [InputFile(str(path), "u", ())]))
+        upload._store(upload.DiscardedObjects(), upload.LargeFiles(None, [InputFile(str(path), "u", ())]))
     assert imported == ["hdf5plugin"]
+
+
+@pytest.mark.parametrize("changes_again", [False, True])
+def test_a_small_file_that_differs_from_what_the_walk_saw_is_read_once_more(changes_again, tmp_path, monkeypatch):
+    def rewrite_unseen(name, text):
+        old = (path := tmp_path / name).stat()
+        path.write_text(text)
+        os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
+
+    def read_and_change(path, most_bytes):
+        if path.endswith("z") and changes_again:
+            rewrite_unseen("a", "2")  # which was still as the walk had seen it
+        return read(path, most_bytes)
+
+    for name in "abz":
+        (tmp_path / name).write_text("0")
+    chosen, read = whole_folder.plan_folder(tmp_path), shipping.read_small
+    rewrite_unseen("b", "1")
+    monkeypatch.setattr(shipping, "read_small", read_and_change)
+    with pytest.raises(JobError, match="/a changed") if changes_again else nullcontext():
+        shipping.copy_to(chosen, tmp_path / "copy")
+        assert (tmp_path / f"copy{tmp_path}/b").read_text() == "1"

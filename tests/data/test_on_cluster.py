@@ -215,7 +215,7 @@ def test_a_stalled_upload_shows_in_storage_is_overtaken_and_is_then_deleted(site
 
 def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
     versions, before = iter(range(9)), set(globbed(site.store, "jobs/*/code*/*"))
-    monkeypatch.setattr(upload.shipping, "version_of", lambda path: path == site.field and next(versions))
+    monkeypatch.setattr(upload, "version_of", lambda path: path == site.field and next(versions))
     with pytest.raises(ClientError, match="changed while it was being uploaded"):
         site.client.submit(jobs.Smooth, {"path": site.field})
     eventually(lambda: set(globbed(site.store, "jobs/*/code*/*")) == before)

@@ -1,8 +1,6 @@
 """What the names in an array's options mean, and when a repeated submission is the same one."""
 
-import io
 import os
-import zipfile
 
 import numpy as np
 import pytest
@@ -12,6 +10,7 @@ from ebbtide import JobError
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.submission import JobConfig
 from ebbtide.client.upload import INLINE_BYTES
+from ebbtide.job.loading import shipping
 from tests.job.test_shipping import write
 
 GROW = """
@@ -88,10 +87,10 @@ def test_files_keep_their_times_and_a_repeat_may_have_others(client, tmp_path, s
         JobConfig(command=["true", "{index}"], workers=3),
     ],
 )
-def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path, config):
+def test_all_members_of_an_array_get_the_same_version_of_a_file(client, tmp_path, tmp_path_factory, config):
     def send_while_the_user_edits(submission, key):
-        with zipfile.ZipFile(io.BytesIO(submission.code)) as bundle:
-            decks = [bundle.read(name) for name in bundle.namelist() if name.endswith("deck")]
+        shipping.unpack(submission.code, copy := tmp_path_factory.mktemp("copy"))
+        decks = [path.read_bytes() for path in copy.rglob("*deck")]
         shipped.append((decks, submission.spec.blocks))
         write(tmp_path, {"deck": "newer"} | ({} if config.include else {"second.deck": ""}))  # which would stop it
 

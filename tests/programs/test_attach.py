@@ -117,12 +117,12 @@ def test_a_run_can_be_submitted_while_another_syncs_the_same_directory(start, cl
         from ebbtide.cli import main
         from ebbtide.client import Client
         from ebbtide.job.loading import shipping
-        read_again, saves, client = shipping._crc_of, set(), Client.connect()
-        def read_later(path):
+        read_again, saves, client = shipping.read_small, set(), Client.connect()
+        def read_later(*given):
             while len(saves) < 4:
                 saves.add(client.job({job!r}, wait_s=0.1).saved)
-            return read_again(path)
-        shipping._crc_of = read_later
+            return read_again(*given)
+        shipping.read_small = read_later
         main.main()"""
     command, variables = (
         [sys.executable, "-c", script, "run", "-n", "1", "true"],

@@ -41,6 +41,10 @@ class ClusterFiles:
         self._own_names: dict[Path, tuple[str, ...] | None] = {}
         self.key_files: set[Path] = set()  # those for etcd, which the cluster files that were asked about have named
 
+    def is_clear(self, folder: Path) -> bool:
+        """Whether a file in this real folder, which has been asked about, can be a cluster's only by its contents."""
+        return all(self._own_names.get(one, ()) is None for one in (folder, *folder.parents))
+
     def __contains__(self, path: Path) -> bool:
         real = path.resolve()
         for folder in real.parents if real.is_file() else (real, *real.parents):
@@ -65,6 +69,11 @@ class ClusterFiles:
     def _note_key_file(self, config: Any, folder: Path) -> None:
         if isinstance(name := _at(config, "stores", "etcd", "key_file"), str):
             self.key_files.add(Path(os.path.realpath(folder / os.path.expanduser(name))))
+
+
+def may_be_clusters(path: str, contents: bytes) -> bool:
+    """A quick test for a file in a folder that `is_clear`. If it is false, `ClusterFiles` does not hold the file."""
+    return path.endswith(".jsonl") or b"secret_key" in contents or b"key_file" in contents or b'"format"' in contents
 
 
 def _own_names(folder: Path) -> tuple[str, ...] | None:

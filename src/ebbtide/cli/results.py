@@ -16,7 +16,7 @@ from ebbtide.base.text import some_of
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
-from ebbtide.client.errors import ClientError, DamagedDataError
+from ebbtide.client.errors import ClientError, DamagedDataError, UnreachableError
 from ebbtide.client.selections import ArrayInfo, Iterations
 
 PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
@@ -193,7 +193,11 @@ def result(
     folder: Path | None,
     as_json: bool,
 ) -> None:
-    """Print or save a completed job's result, or what any job has saved so far."""
+    """Print or save a completed job's result, or what any job has saved so far.
+
+    With a pattern such as 'case-*', it prints each job's result or digest, or fetches each job's files. Those go to
+    the job's own directory if that lies in FOLDER, and otherwise to FOLDER/NAME.
+    """
     from ebbtide.client import files
 
     if (block is not None) + outputs + (array is not None) + arrays + digest + (folder is not None) > 1:
@@ -204,6 +208,12 @@ def result(
         raise click.UsageError("--iterations goes with --outputs, --array or --arrays")
     if save and save.suffix not in (*files.SUFFIXES, ".json"):
         raise click.UsageError("--save takes a name that ends in .npy, .npz, .h5, .hdf5 or .json")
+    if (chosen := client.select(job)) != [job]:
+        if block is not None or outputs or array is not None or arrays or (save and save.suffix != ".json"):
+            raise click.UsageError("a pattern goes only with --files, --digest, --json and --save FILE.json")
+        return (
+            _fetch_all(client, chosen, folder, as_json) if folder else _show_all(client, chosen, digest, save, as_json)
+        )
     job = client.job(job).id  # its name may pass to another job between two requests
     if folder:
         missed, paths = client.missed_files(job), client.save_files(job, folder)
@@ -247,6 +257,37 @@ def result(
                 error.refuse_to_replace(save)
             _show(_as_rows(error.intact) if outputs else error.intact, save, as_json)
         raise
+    if save:
+        output.remark(f"Wrote {save}")
+
+
+def _fetch_all(client: Client, jobs: list[str], folder: Path, as_json: bool) -> None:
+    """One job's failure does not keep the others' files away."""
+    fetched, status = dict[str, list[str]](), 0
+    for job, place in client.fetch_folders(*jobs, folder=folder):
+        title = f"{job.id} ({job.name})" + f", which is {job.state}" * (job.state != "completed")
+        try:
+            missed, paths = client.missed_files(job.id), client.save_files(job.id, place)
+        except UnreachableError:
+            raise
+        except (ClientError, OSError) as error:
+            output.remark(output.one_line(f"{title}: {error}"))
+            status = 1
+            continue
+        fetched[job.name] = list(map(str, paths))
+        output.remark(output.one_line(f"{title}: {output.count(len(paths), 'file')} in {place}"))
+        for sentence in missed:
+            output.remark(f"Warning: {sentence}")
+            status = status or os.EX_IOERR
+    if as_json:
+        output.print_json(fetched)
+    if status:
+        raise SystemExit(status)
+
+
+def _show_all(client: Client, jobs: list[str], digest: bool, save: Path | None, as_json: bool) -> None:
+    """By the jobs' names. A table with a gap could pass for a whole one, so each must have its result."""
+    _show({client.job(job).name: client.digest(job) if digest else client.result(job) for job in jobs}, save, as_json)
     if save:
         output.remark(f"Wrote {save}")
 

@@ -33,6 +33,7 @@ if TYPE_CHECKING:
 @click.option(
     "--workers", type=WORKERS, help="Its fixed size: the cores that you would give it without Ebbtide. [default: RANKS]"
 )
+@click.option("--directory", metavar="FOLDER", help="Run it there, as in 'case{index}'. [default: the current one]")
 @click.option("--include", multiple=True, metavar="PATH", help="Ship this even if it is ignored or large. Repeatable.")
 @job_options
 @click.option("--parsable", is_flag=True, help="Print only the job's id, and return at once.")
@@ -63,10 +64,10 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
     click.get_current_context().with_resource(signals.handled())
     try:
         streams_input = not parsable and may_never_end()
-        turn = taking_turns(Path.cwd(), is_shipping=True)
+        turn = taking_turns(root := Path(given.get("directory", ".")).resolve(), is_shipping=True)
         with nullcontext() if streams_input else standard_input() as stdin, turn, running_user_code():
             config = JobConfig(stdin=stdin, **given)
-            submission = prepare(config, planning=partial(_noting_versions, inputs))
+            submission = prepare(config, planning=partial(_noting_versions, root, inputs))
             may_have_made_it = status_if_any(client, client.job_id(key)) is None
             job = client.send(with_streamed_input(submission) if streams_input else submission, key)
         remember_inputs(job, inputs)
@@ -88,10 +89,16 @@ def run(client: Client, submission_id: str | None, parsable: bool, as_json: bool
         signals.die()
 
 
-def _noting_versions(inputs: dict[bytes, tuple[int, int]], plan: Callable[..., "Plan"], *arguments: Any) -> "Plan":
+def _noting_versions(
+    root: Path, inputs: dict[bytes, tuple[int, int]], plan: Callable[..., "Plan"], *arguments: Any
+) -> "Plan":
     """Notes each file's version before it is read, so that no later edit goes unnoticed."""
     from ebbtide.cli.syncing import versions_of
 
-    chosen, root = plan(*arguments), Path.cwd()
-    inputs |= versions_of(root, (os.fsencode(os.path.relpath(path, root)) for path in chosen.files))
+    chosen = plan(*arguments)
+    inputs |= versions_of(root, (os.fsencode(os.path.relpath(path, root)) for path in chosen.others))
+    start = os.path.join(root, "")
+    for path, seen in chosen.plain.items():
+        name = path[len(start) :] if path.startswith(start) else os.path.relpath(path, root)
+        inputs[os.fsencode(name)] = seen.size, seen.modified_ns
     return chosen

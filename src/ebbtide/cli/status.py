@@ -175,6 +175,7 @@ def _print_status(job: api.JobStatus) -> None:
             ("To resume", job.how_to_resume),
             ("Code", "not shared with you" if job.is_outline else code),
             ("Parameters", _parameters(job.spec)[:300]),
+            ("Files from", job.files_from),
             ("From", f"{job.from_job}, iteration {job.origin.iteration}" if job.origin else None),
             ("Policy", f"{job.policy}, allowed stretch {limits.stretch:.2f}"),
             (

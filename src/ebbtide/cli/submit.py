@@ -78,6 +78,9 @@ _JOB_OPTIONS = [
         metavar="JOB",
         help="Start once this job has completed, or all that match a pattern. Repeatable.",
     ),
+    click.option(
+        "--files-from", metavar="JOB", help="Start once this job has completed, with the files that it leaves."
+    ),
     click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
     folders_option,

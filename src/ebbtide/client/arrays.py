@@ -13,7 +13,7 @@ if TYPE_CHECKING:
 INDEX = "{index}"
 MOST_JOBS = 1000
 _RANGE = re.compile(r"\s*(\d{1,15})\s*(?:-\s*(\d{1,15})\s*(?::\s*(\d{1,15})\s*)?)?", re.ASCII)
-_FILLED_KEYS = ("params", "command", "env", "stdin", "directory", "include", "from_job")
+_FILLED_KEYS = ("params", "command", "env", "stdin", "directory", "include", "from_job", "files_from", "own")
 
 
 def indices(text: str) -> list[int]:
@@ -34,9 +34,18 @@ def elements(config: "JobConfig") -> dict[int, "JobConfig"]:
     given = {key: getattr(config, key) for key in _FILLED_KEYS}
     numbers = indices(config.array or "")
     if INDEX not in repr(given):
-        raise ConfigError(f"the jobs of this array would all be alike; put {INDEX} in a parameter, argument or --env")
+        raise ConfigError(
+            f"the jobs of this array would all be alike; put {INDEX} in a parameter, an argument, --directory or --env"
+        )
     given |= {"name": config.name, "after": config.after}
     return {index: structs.replace(config, array=None, **_filled(given, index)) for index in numbers}
+
+
+def reads_home_once(config: "JobConfig") -> bool:
+    """Whether the jobs are programs that have a directory each, or that all ship the very same files."""
+    return bool(config.command) and (
+        INDEX in (config.directory or "") or INDEX not in repr([config.include, config.stdin])
+    )
 
 
 def _filled(given: dict[str, Any], index: int) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.client.errors import ClientError
 from ebbtide.client.objects import ControllerObjects
 from ebbtide.client.transport import Transport, job_path
-from ebbtide.job.loading.shipping import version_of
+from ebbtide.job.loading.plain_files import version_of
 from ebbtide.protocol.api import JobStatus
 from ebbtide.protocol.data import MAX_EDITED_FILES, NewEdit
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter

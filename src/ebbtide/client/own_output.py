@@ -7,15 +7,24 @@ from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from pathlib import Path
 
+from ebbtide.base import linux
+
+ARRAY_VARIABLE = "EBBTIDE_BATCH_ARRAY"  # the process that leads all the tasks of a batch script's array
+
 
 def output_files() -> set[Path]:
-    """Follows each pipe to the processes that have it as their standard input, and on to all that those write."""
+    """Follows each pipe to the processes that have it as their standard input, and on to all that those write.
+
+    The tasks of a batch array share a folder, so what the other tasks' commands print to counts too.
+    """
     readers = defaultdict[str, list[str]](list)
     for pid in filter(str.isdigit, os.listdir("/proc")):
         with suppress(OSError):  # it has ended, or is another user's
             if (source := os.readlink(f"/proc/{pid}/fd/0")).startswith("pipe:"):
                 readers[source].append(pid)
     ends = list(_written_by("self", ["1", "2"]))
+    if (leader := os.environ.get(ARRAY_VARIABLE, "")).isdecimal():
+        ends += (end for pid in linux.with_descendants(int(leader)) for end in _written_by(str(pid), ["1", "2"]))
     inherited = set(_written_by("self", os.listdir("/proc/self/fd")))  # as a script's lock is, by all its commands
     for end in ends:  # which grows meanwhile
         for pid in readers.pop(end, ()):

@@ -74,6 +74,7 @@ class JobConfig(Struct, frozen=True):
     priority: Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)] = 0
     preemptible: bool = False
     after: list[str] = []  # jobs that must complete first: ids, names or patterns
+    files_from: str | None = None  # one more such job, whose files this one then starts from
     array: str | None = None  # such as "0-19": one job for each, with that number in place of `{index}`
     from_job: str | None = None  # start from this job's saved state
     keep_iterating: bool | None = None  # with `from_job`; False computes only the result
@@ -215,14 +216,20 @@ def prepare(
     else:
         environment = structs.replace(environment, packages=packages.providing(imports))
     submission = api.Submission(
-        spec, b"", config.from_job, config.keep_iterating, environment=environment, after=config.after
+        spec,
+        b"",
+        config.from_job,
+        config.keep_iterating,
+        environment=environment,
+        after=config.after,
+        files_from=config.files_from,
     )
     return with_files(submission, chosen, built.inputs)
 
 
 def _outside_imports(chosen: Plan, built: first_build.BuildReport) -> set[str]:
     """The top-level modules that the job imports, in its build or later, and that are not shipped with it."""
-    sources = {path for path in chosen.files if path.suffix == ".py"}
+    sources = {path for path in chosen.runnable if path.suffix == ".py"}
     _, named = follow_imports(built.project.file.read_text("utf-8-sig", "replace"), sources)
     tops = {built.project.root, built.project.file.parent, *built.project.import_folders.values()}
     return {*built.installed, *named.difference(path.stem for path in chosen.files if path.parent in tops)}
@@ -247,7 +254,8 @@ def _prepare_program(
     spec = structs.replace(spec, program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)
-    return with_files(api.Submission(spec, b"", environment=environment, after=config.after), files, ())
+    submission = api.Submission(spec, b"", environment=environment, after=config.after, files_from=config.files_from)
+    return with_files(submission, files, ())
 
 
 def with_streamed_input(submission: api.Submission) -> api.Submission:

@@ -12,6 +12,7 @@ kept checkpoint.
     building.py        builds a tree: at the start, after a rollback, and for a rank that has moved
     edits.py           puts the files of `ebbtide put` into a tree
     shipped.py         the files that the job was submitted with, from which every tree begins
+    first_files.py     adds the files of the job that `--files-from` names
     attempts.py        a folder for each attempt, and the fence against the older ones
     home_names.py      notices that a cleaner has taken a rank's own file in TMPDIR or /dev/shm
     merging.py         makes one shared tree of the ranks' private ones

@@ -9,6 +9,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 from typing import Any
 
@@ -68,8 +69,8 @@ def build(
         _check_reached(chosen, {path for path in map(Path, reached) if path.parent != project.root})
         named = {(project.file.parent / pattern).resolve() for pattern in include}
         chosen = _without(chosen, {Path(one.path).resolve() for one in inputs} - named - {project.file.resolve()})
-        if _over_the_limit(chosen):
-            raise too_much(chosen.home, chosen.unasked)
+        if _over_the_limit(chosen) or _room(chosen) < 0:
+            raise too_much(chosen)
         if any(Path(one.path).is_relative_to(scratch) for one in inputs):  # which have yet to be uploaded
             atexit.register(cleanup.pop_all().close)
     chosen.remark(ON_SECRETS, chosen.withheld)
@@ -94,7 +95,7 @@ def _build(scratch: Path, chosen: Plan, order: Order) -> Outcome:
         shipping.copy_to(_without(chosen, too_large), scratch / "bundle")
         copy_for_untraced(scratch / "bundle", scratch / "tree")
         return build_in(scratch / "tree", mode, order)
-    large = {path for path in chosen.files if size_of(path) > LARGE_BYTES}
+    large = {path for path in chosen.others if size_of(path) > LARGE_BYTES}
     for left_out in [large | too_large, too_large] if large - too_large else [too_large]:
         remove_tree(scratch / "attempt")
         shipping.copy_to(_without(chosen, left_out), scratch / "attempt/tree" / MIRRORED_AT)
@@ -103,30 +104,36 @@ def _build(scratch: Path, chosen: Plan, order: Order) -> Outcome:
         except JobError as error:
             if not any(f"needs {path}," in str(error) for path in left_out):
                 raise
-    raise too_much(chosen.home, chosen.unasked)
+    raise too_much(chosen)
+
+
+def _room(chosen: Plan) -> int:
+    return whole_folder.MOST_BYTES - sum(size for _, _, size in chosen.unasked_plain)
 
 
 def _over_the_limit(chosen: Plan) -> set[Path]:
     """The largest files, without which the rest would keep to the limit on bytes."""
-    room = whole_folder.MOST_BYTES
+    room = _room(chosen)
     return {path for path in sorted(chosen.unasked, key=size_of) if (room := room - size_of(path)) < 0}
 
 
 def _without(chosen: Plan, paths: Collection[Path]) -> Plan:
     """Puts placeholders where these files were."""
-    files = [path for path in chosen.files if path not in paths]
-    left_out = [path for path in chosen.files if path in paths]
+    others, left_out = [path for path in chosen.others if path not in paths], sorted(filter(chosen.ships, paths))
+    plain = dict(chosen.plain)
+    for path in left_out:
+        plain.pop(str(path), None)
     unasked = {path: name for path, name in chosen.unasked.items() if path not in paths}
     size = chosen.size - sum(map(size_of, left_out))
     placeholders = chosen.placeholders | dict.fromkeys(left_out, "input")
-    return replace(chosen, files=files, size=size, placeholders=placeholders, unasked=unasked)
+    return replace(chosen, plain=plain, others=others, size=size, placeholders=placeholders, unasked=unasked)
 
 
 def _check_reached(chosen: Plan, reached: set[Path]) -> None:
     """A block might silently do without what the build has found above the project."""
     ignore_file = IgnoreFile(chosen.home)
     for path in sorted(
-        reached.difference(chosen.files, chosen.links, chosen.above, chosen.withheld, chosen.placeholders)
+        filterfalse(chosen.ships, reached.difference(chosen.above, chosen.withheld, chosen.placeholders))
     ):
         name = Path(os.path.relpath(path, chosen.home))
         if not ignore_file.ignores(name.parts, path.is_dir()):

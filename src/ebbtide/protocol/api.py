@@ -73,6 +73,7 @@ MAX_SPEC_BYTES = 64 << 10
 MAX_AFTER = 1000  # jobs that one may await
 MAX_WAIT_S = 60.0
 MAX_PAGE = 2000  # jobs in one page of a list
+NO_SUCH_UPLOAD = "no_such_upload"  # the `Problem.code` of a submission whose `upload_of` does not have its files
 DIFFERENT_JOB = "different_job"  # the `Problem.code` of a submission whose key has made another job
 COPY_S = 1800.0  # how long a submission waits for the state that it starts from, or for another's upload of its files
 CANCEL_S = 15.0  # how long a cancellation waits for the job to save
@@ -116,6 +117,9 @@ class Submission(Struct, frozen=True):
     environment: Environment = field(default_factory=Environment)
     after: list[str] = []  # the ids or names of jobs that must complete before it starts
     after_as_given: list[str] | None = None  # what the user wrote, if the client has looked that up to get `after`
+    files_from: str | None = None  # a job that must complete too. This one's directory then gets that job's changes
+    files_as_given: str | None = None  # what the user wrote, if the client has looked that up to get `files_from`
+    upload_of: str | None = None  # in place of `upload`: the caller's job that has the same `code`, and its large files
 
 
 class Place(Struct, frozen=True, gc=False):
@@ -266,6 +270,7 @@ class JobStatus(JobSummary, frozen=True, kw_only=True):
     fixed_machine_minutes: float = 0.0  # what it would have been charged so far at fixed size: a core for each worker
     is_too_short: bool = False  # for a verdict on its lateness or its saving
     from_job: str | None = None
+    files_from: str | None = None
     origin: Origin | None = None
     arithmetic: dict[str, str] = {}  # the fingerprint of the machines that computed its saved state
     slowed_save_s: float | None = None  # the least policy time between its saves, if the store's room has lengthened it

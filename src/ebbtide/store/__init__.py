@@ -27,6 +27,7 @@ The checkpoint store holds large objects, which are never overwritten:
     edits               the files that `ebbtide put` has sent to a job
     printed             what a job's ranks have printed
     origin              the copied state of a job that starts from another job
+    first_files         the copied files of a job that starts from another job's
     tree                the sorted map that holds the catalogue of archived jobs
 
 `backends` opens either store. `servers` runs the etcd and Garage processes of a replicated deployment.

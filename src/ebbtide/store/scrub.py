@@ -26,7 +26,7 @@ from ebbtide.store.manifest import Extent, OutputIndex, Shelf
 from ebbtide.store.marks import holds
 from ebbtide.store.printed import spooled_spans
 from ebbtide.store.redundancy import DamagedError, is_intact_document, original
-from ebbtide.store.trees import spans_of
+from ebbtide.store.trees import SavedTree, spans_of
 
 KEPT_FREE = 0.1  # of the store, for running jobs, before any state of an earlier release gets its second copy
 
@@ -67,7 +67,10 @@ class Scrub:
             self.output(manifest.output_links)
             self._add_shelves(manifest.printed)
             self.streams(span for file in (*manifest.files, *manifest.files_of_states) for span in file.spans)
-            trees = [*manifest.trees, *manifest.trees_of_states]
+            self.trees([*manifest.trees, *manifest.trees_of_states])
+
+    def trees(self, trees: list[SavedTree]) -> None:
+        with self._noting_loss():
             self.streams(tree.listing for tree in trees if isinstance(tree.listing, Span))
             self.streams(spans_of(self._reader.chunks, trees))
 

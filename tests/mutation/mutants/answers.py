@@ -35,7 +35,7 @@ MUTANTS = [
         "shipped-mixed",
         "A shipped file is read twice, since its time stamp misses some writes",
         "tests/data/test_changing_files.py::test_a_shipped_file",
-        ("job/loading/shipping.py", "_crc_of(path) != member.CRC or ", ""),
+        ("job/loading/shipping.py", "_digest_of(path) != digest or ", ""),
     ),
     mutant(
         "saved-promoted",

@@ -4,20 +4,44 @@ import argparse
 import getpass
 import re
 import shlex
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import NoReturn
+from itertools import pairwise
+from typing import NoReturn, Self
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cli.batch.endings import Dependency, dependencies
+from ebbtide.client.arrays import indices
 
 # Ignoring these would run the script at another time, or another number of times, than its author meant.
 _REFUSED = {
-    ("-a", "--array"): "call `ebbtide batch` once for each case, or use `ebbtide run --array`",
-    ("-d", "--dependency"): "run the scripts one after another, with `ebbtide batch --wait`",
     ("-b", "--begin"): "the script starts at once",
     ("--wrap",): "put the command in the script",
 }
+TASKS_AT_ONCE = 32  # of an array that sets no limit, since each is a script on this host
 _LOGINS_VARIABLES = re.compile(r"HOME|USER|LOGNAME|SHELL|PATH|LANG|TMPDIR|EBBTIDE_.*")
+
+
+@dataclass(frozen=True)
+class Array:
+    indices: list[int]  # in rising order
+    at_once: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        """Reads Slurm's `0-19%4`. Raises ValueError."""
+        numbers, has_limit, limit = text.partition("%")
+        try:
+            return cls(sorted(indices(numbers)), count(limit) if has_limit else TASKS_AT_ONCE)
+        except ConfigError as error:
+            raise ValueError(str(error)) from None
+
+    def variables(self, batch: str, index: int, job: str) -> dict[str, str]:
+        first, last, steps = self.indices[0], self.indices[-1], {b - a for a, b in pairwise(self.indices)}
+        task = {"ID": index, "COUNT": len(self.indices), "MIN": first, "MAX": last}
+        task["STEP"] = steps.pop() if len(steps) == 1 else 1
+        jobs = {"SLURM_ARRAY_JOB_ID": batch, "SLURM_JOB_ID": job, "SLURM_JOBID": job}
+        return jobs | {f"SLURM_ARRAY_TASK_{name}": str(value) for name, value in task.items()}
 
 
 @dataclass
@@ -27,13 +51,15 @@ class Directives:
     ntasks_per_node: int | None = None
     cpus_per_task: int | None = None
     job_name: str | None = None
-    output: str = "slurm-%j.out"
+    output: str | None = None
     error: str | None = None
     input: str = "/dev/null"
     open_mode: str = "truncate"
     chdir: str = "."
     time_s: float = 0.0  # 0 for no limit
     export: str = "ALL"
+    array: Array | None = None
+    dependency: list[Dependency] = field(default_factory=list)
     workers: int | None = None  # Ebbtide's own, which only the command line gives
     unused: list[str] = field(default_factory=list)  # as they were written
 
@@ -63,10 +89,16 @@ class Directives:
         assigned = dict(word.split("=", 1) for word in exported if "=" in word)
         return kept | assigned | {f"SLURM_{name}": str(value) for name, value in slurm.items() if value}
 
-    def file_name(self, pattern: str, batch: str) -> str:
-        fields = {"%": "%", "j": batch, "J": batch, "A": batch, "x": self.job_name or "", "u": getpass.getuser()}
-        fields |= {"N": "batch", "s": "batch", "n": "0", "t": "0", "a": "0"}
-        return re.sub(r"%\d*(.)", lambda found: fields.get(found[1], found[0]), pattern)
+    def file_name(self, pattern: str, batch: str, index: int, job: str) -> str:
+        """`job` is the task's own number. As under Slurm, `%3a` pads the index with zeros."""
+        fields = {"%": "%", "j": job, "J": job, "A": batch, "x": self.job_name or "", "u": getpass.getuser()}
+        fields |= {"N": "batch", "s": "batch", "n": "0", "t": "0", "a": str(index)}
+
+        def fill(found: re.Match[str]) -> str:
+            value = fields.get(found[2], found[0])
+            return value.zfill(min(int(found[1] or 0), 10)) if value.isdecimal() else value
+
+        return re.sub(r"%([0-9]{0,9})(.)", fill, pattern)
 
 
 class _Parser(argparse.ArgumentParser):
@@ -108,6 +140,8 @@ def _parser() -> _Parser:
     parser.add_argument("-D", "--chdir", "--workdir")
     parser.add_argument("-t", "--time", dest="time_s", type=seconds)
     parser.add_argument("--export")
+    parser.add_argument("-a", "--array", type=_with_reason(Array.parse))
+    parser.add_argument("-d", "--dependency", type=_with_reason(dependencies))
     for names, advice in _REFUSED.items():
 
         def refuse(value: str, advice: str = advice) -> NoReturn:
@@ -115,6 +149,18 @@ def _parser() -> _Parser:
 
         parser.add_argument(*names, type=refuse)
     return parser
+
+
+def _with_reason(read: Callable[[str], object]) -> Callable[[str], object]:
+    """`argparse` drops the text of a ValueError."""
+
+    def explaining(text: str) -> object:
+        try:
+            return read(text)
+        except ValueError as error:
+            raise argparse.ArgumentTypeError(error) from None
+
+    return explaining
 
 
 def count(text: str) -> int:

@@ -52,7 +52,7 @@ class RecentUse:
 
 def in_order(jobs: Iterable[Job], use: Mapping[str, float]) -> Work[list[Job]]:
     """The jobs that hold or want cores, the most deserving first."""
-    wanting = [job for job in jobs if job.record.state != "suspended" and not job.record.awaits]
+    wanting = [job for job in jobs if job.record.state != "suspended" and not (job.record.awaits or job.lacks_files_of)]
     wanting.sort(key=_owners_order)
     yield
     shares, keys = defaultdict[str, float](float, use), {}

@@ -9,7 +9,7 @@ of the job, and only then may its id be used again. `LateWrites` deals with mach
 
 import heapq
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ebbtide.base.job_ids import full_id, incarnation_of, plain_id
 from ebbtide.control.archive.formats import Entry, ErasedRecord, ErasingRecord
@@ -44,6 +44,7 @@ class Retention:
         uploads: Uploads,
         erasing: dict[str, ErasingRecord],
         erased: dict[str, ErasedRecord],
+        is_needed: Callable[[str], object],
     ) -> None:
         self.erasing = erasing  # deleted jobs, whose ids cannot be used again yet
         self.erasures = GarbageCollector(outbox, self._erased)
@@ -55,6 +56,7 @@ class Retention:
         self._accounts = accounts
         self._lingering = lingering
         self._uploads = uploads
+        self._is_needed = is_needed  # whether another job has yet to get its copy of this one's files
         self._emptied: dict[str, None] = {}  # erased once, and to be erased again when nothing can write any more
         self._last_pass: set[str] = set()  # being erased after nothing can write any more
         self._check_at = self._recheck_at = -math.inf
@@ -110,7 +112,7 @@ class Retention:
         excess = self._excess()
         jobs: list[Job | Entry] = [*archived, *self._archiver.ended.values()]
         for place, job in enumerate(heapq.nsmallest(_EXPIRED_AT_ONCE, jobs, key=_ended_at)):
-            if place < excess or self._is_old(now, _ended_at(job)):
+            if (place < excess or self._is_old(now, _ended_at(job))) and not self._is_needed(job.id):
                 self.delete(now, job)
 
     def _excess(self) -> float:

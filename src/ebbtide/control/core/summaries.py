@@ -123,6 +123,8 @@ def obstacle(job: Job) -> str | None:
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
+    if job.lacks_files_of:
+        return f"it waits while the files of {job.lacks_files_of} are copied in the checkpoint store"
     if job.context.store.differs and not job.has_tasks:
         return "it waits, since the records and the checkpoint store are of different times"
     if job.restarts.awaits_code:

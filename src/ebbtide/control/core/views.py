@@ -73,6 +73,7 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         fixed_machine_minutes=core.accounts.fixed_minutes(job),
         is_too_short=job.is_too_short(now),
         from_job=job.submitted.from_job,
+        files_from=job.submitted.files_from and plain_id(job.submitted.files_from),
         origin=api.Origin(origin.iteration, origin.stopped) if origin else None,
         arithmetic=parts(without(job.record.arithmetic, job.work.unused_libraries)),
         slowed_save_s=save_s if job.has_tasks and save_s > job.context.tuning.save_every_s else None,

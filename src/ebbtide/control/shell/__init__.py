@@ -9,6 +9,7 @@ background    calls to the cloud and the checkpoint store
 services      warns of a failing store or store member; `scrubber` mends the data of jobs that do not run
 upload_sizes  measures the open uploads, without holding up a request
 stopped_jobs  stores a stopped job's records beside its data; `long_logs` does so for a log that the records cannot hold
+first_files   copies a completed job's files for the jobs that start from them
 job_directories  makes the cluster's shared folder, and removes the directories of jobs that no longer run
 gate, tokens  check each caller's rights
 slicing       shares the event loop between long work and urgent work

@@ -28,6 +28,7 @@ from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.control.shell.background import BackgroundIO, Resources
 from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.control.shell.connections import PeerConnections
+from ebbtide.control.shell.first_files import FirstFiles
 from ebbtide.control.shell.long_logs import LongLogs
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.slicing import Inbox, in_slices
@@ -108,6 +109,7 @@ class LeaderTerm:
         stopped_jobs = StoppedJobs(self.core, Catalogue(self.resources.blobs), self.now)
         parts = (self._commit(), self._tick(), self._stay_awake(), self._inbox.run(), self._leadership.deposed())
         tasks = [asyncio.create_task(part) for part in (*parts, stopped_jobs.run(), self.long_logs.run(), *beside)]
+        tasks.append(asyncio.create_task(FirstFiles(self.core, self.resources.blobs, self.apply, self.copies).run()))
         self._background.watch_space()
         self._background.tidy_shared_folder()
         try:

@@ -26,6 +26,7 @@ from ebbtide.store.mapped_files import PACKS, scrub_entries
 from ebbtide.store.redundancy import DamagedError, original, read_document
 from ebbtide.store.scrub import Scrub
 from ebbtide.store.tree import Root, Tree
+from ebbtide.store.trees import SavedTree
 
 FIRST_ROUND_AFTER_S = 600.0  # by then the jobs that a new leader restarts have read their checkpoints
 ROUND_EVERY_S = 7 * 86400.0
@@ -50,6 +51,7 @@ class _Stored:
     documents: list[str]
     may_run_again: bool = True
     fallback: CheckpointRef | None = None  # the older of its two checkpoints, unless it is suspended
+    first_files: SavedTree | None = None
 
 
 class Scrubber:
@@ -138,6 +140,7 @@ class Scrubber:
         for ref in reversed(stored.checkpoints):  # these first, since a job that runs soon replaces them
             if ref != stored.fallback or not self._may_lack_fallback(stored):
                 scrub.checkpoint(ref, with_images=stored.may_run_again)
+        scrub.trees([stored.first_files] if stored.first_files else [])
         scrub.bundle(stored.code_key, stored.code_checksum)
         listed = map(original, self._blobs.keys(f"jobs/{stored.full_id}/"))
         for key in sorted({*stored.documents, *filter(_DOCUMENT.match, listed)}):
@@ -182,4 +185,4 @@ def _stored(full_id: str, submitted: records.SpecRecord, record: records.JobReco
     may_run_again = not SavedWork(record, submitted.origin).is_final
     output = list(record.kept_output.values())
     fallback = record.checkpoints[0] if len(record.checkpoints) > 1 and record.state != "suspended" else None
-    return _Stored(*code, [ref for ref in refs if ref], output, documents, may_run_again, fallback)
+    return _Stored(*code, [ref for ref in refs if ref], output, documents, may_run_again, fallback, record.first_files)

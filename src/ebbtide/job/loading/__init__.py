@@ -1,6 +1,7 @@
 """Takes a job from the user's files to a job object in a worker.
 
 whole_folder    chooses the files that go with a job
+plain_files     reads the many small files of a folder quickly
 ignoring        decides which names stay behind
 placeholders    lists what stands in for the names that are ignored
 own_folders     checks the further folders that `--own` names

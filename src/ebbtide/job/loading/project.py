@@ -34,7 +34,7 @@ class Project:
 
     def places(self, chosen: Plan) -> dict[str, str]:
         """The job's `JobSpec.import_folders`."""
-        shipped = {entry: real for entry, real in self.import_folders.items() if real in chosen.files}
+        shipped = {entry: real for entry, real in self.import_folders.items() if chosen.ships(real)}
         return {entry: os.path.relpath(real, self.root) for entry, real in shipped.items()}
 
 

@@ -7,6 +7,7 @@ from ebbtide.control.core.job_events import stops
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.protocol.api import JobState
 from ebbtide.scheduler.plan import Demand, Grant, Ground, Stage, Wait, demand_of
+from ebbtide.store.trees import SavedTree
 
 _GROUNDS = {
     Ground.SPARE: "the jobs ahead of it will not need its cores",
@@ -18,7 +19,7 @@ _GROUNDS = {
 def demand(job: Job, now: float) -> Demand | None:
     """What the job asks of the allocator's next pass. None if it has no part of the quota."""
     record, tasks = job.record, job.tasks
-    if record.state == "suspended" or record.awaits or job.room.wait or job.work.owes_search:
+    if record.state == "suspended" or record.awaits or job.lacks_files_of or job.room.wait or job.work.owes_search:
         return None
     pinned = record.granted_pin if record.pin_waits and (record.only_saves or not job.has_tasks) else record.pinned
     pinned = pinned and max(pinned, job.limits_within_memory.min_workers)
@@ -183,6 +184,17 @@ def awaited_ended(job: Job, now: float, other: str, state: JobState | None) -> N
     else:
         fate = "failed" if state == "failed" else f"was {state or 'deleted'}"
         job.end(now, Event.CANCEL, f"it was to start after {other}, which {fate}")
+
+
+def take_files(job: Job, now: float, other: str, copy: SavedTree | str) -> None:
+    if isinstance(copy, str):
+        return job.end(
+            now, Event.CANCEL, f"it was to start from the files of {other}, which cannot be had: {copy:.1000}"
+        )
+    job.record.first_files = copy
+    job.log.decision(now, "after", f"it starts from the files of {other}")
+    job.save()
+    return job.context.request_pass()
 
 
 def may_wait_for_room(job: Job, now: float) -> bool:

@@ -3,6 +3,7 @@
 from ebbtide.control.core.callers import Caller
 from ebbtide.protocol.api import (
     DIFFERENT_JOB,
+    NO_SUCH_UPLOAD,
     JobStatus,
     plain_key,
 )
@@ -49,6 +50,12 @@ class DifferentJobError(ConflictError):
     """A submission's key has made another job."""
 
     code = DIFFERENT_JOB
+
+
+class NoSuchUploadError(ConflictError):
+    """The job whose large files a submission would share does not have them, so they must be uploaded."""
+
+    code = NO_SUCH_UPLOAD
 
 
 class BusyError(Refusal):

@@ -14,7 +14,7 @@ from ebbtide.base.text import size_text
 from ebbtide.control.core import records
 from ebbtide.control.core.callers import Right
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, UnknownError
+from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, NoSuchUploadError, UnknownError
 from ebbtide.control.core.requests.specs import MAX_NAME_CHARS
 from ebbtide.control.core.requests.submissions import vet_after
 from ebbtide.control.shell.call import Call, TooLargeError
@@ -27,7 +27,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import api
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.data import RENEW_HOLD_S, Upload, UploadRequest
-from ebbtide.store.bundle import FILES_SUFFIX
+from ebbtide.store.bundle import FILES_SUFFIX, copy_large_files
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.origin import OlderJobError, copy_states, size_of_copy
 from ebbtide.store.redundancy import DamagedError, put_twice
@@ -50,12 +50,15 @@ async def submit(call: Call) -> api.JobStatus:
 async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobStatus:
     key, commands, spec = call.key, call.commands, submission.spec
     checksum, start = values.checksum([submission.code]), None
+    files_from = None
     if (named := submission.from_job) is not None:
         start = records.Start(named, submission.from_as_given or named, submission.keep_iterating)
         if len(start.as_given) > MAX_NAME_CHARS:
             raise UnknownError(f"there is no job with the id or name {start.as_given!r:.200}")
 
     written = submission.after_as_given or submission.after
+    if submission.files_from is not None:
+        written = [*written, f"files from {submission.files_as_given or submission.files_from}"]
 
     def vet(now: float) -> api.JobStatus | None:
         job = commands.submissions.vet(key, spec, checksum, start, submission.environment, written)
@@ -71,17 +74,25 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     if len(submission.after) > api.MAX_AFTER:
         raise InvalidError(f"a job may start after at most {api.MAX_AFTER} others, not {len(submission.after)}")
     after = [await replace(call, right=Right.SEE).find(name) for name in submission.after]
+    if (named := submission.files_from) is not None:
+        after.append(files_from := await replace(call, right=Right.READ).find(named))
+        commands.submissions.vet_files_from(spec, files_from, source)
     vet_after(call.core, after, source)
-    await check_room(call, 2 * len(submission.code) + (await _origin_bytes(call, source) if source else 0))
+    twin, twins_bytes = await _twin(call, submission, checksum) if submission.upload_of is not None else (None, 0)
+    await check_room(
+        call, 2 * len(submission.code) + twins_bytes + (await _origin_bytes(call, source) if source else 0)
+    )
     upload, owner = await _upload_for(call, submission)
     await call.leader.committed()
     code_key = records.code_key(owner, upload)
+    if twin:
+        await _copy_upload(call, twin, upload, code_key)
     await call.stored(lambda: put_twice(call.leader.resources.blobs, code_key, [submission.code]))
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
         job = commands.submissions.submit(
-            now, key, spec, checksum, upload, source, origin, start, submission.environment, after, written
+            now, key, spec, checksum, upload, source, origin, start, submission.environment, after, written, files_from
         )
         if source and (names := _changed_variables(source.submitted.environment, submission.environment)):
             job.log.event(now, "start", f"these variables differ from those of {source.id}: {', '.join(names):.2000}")
@@ -90,6 +101,31 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
         return call.status(job)
 
     return await call.apply([id], add)
+
+
+async def _twin(call: Call, submission: api.Submission, checksum: str) -> tuple[Job, int]:
+    """The job whose large files the submission shares, and about how much room a copy of them needs."""
+    if submission.upload is not None:
+        raise InvalidError("give `upload` or `upload_of`, not both")
+    with suppress(UnknownError):
+        job = await replace(call, right=Right.SEE).find(submission.upload_of or "")
+        if call.caller.owns(job.owner) and job.submitted.code_checksum == checksum:
+            sizes = await call.stored(lambda: call.leader.resources.blobs.sizes(job.code_key + FILES_SUFFIX))
+            return job, sum(sizes.values())
+    raise NoSuchUploadError(f"you have no job {submission.upload_of!r:.100} with this `code`; upload the files")
+
+
+async def _copy_upload(call: Call, twin: Job, upload: str, code_key: str) -> None:
+    def copy() -> str | None:
+        try:
+            copy_large_files(call.leader.resources.blobs, twin.code_key, twin.submitted.code_checksum, code_key)
+        except DamagedError as error:
+            return str(error)
+        return None
+
+    if damage := await call.stored(copy, call.leader.copies):
+        await call.leader.apply(lambda _: call.core.uploads.abandon(upload, call.caller.name))
+        raise NoSuchUploadError(f"the files of job {twin.id} are damaged or deleted: {damage}; upload them again")
 
 
 def _changed_variables(old: api.Environment | None, new: api.Environment) -> list[str]:

@@ -1,0 +1,82 @@
+"""Gives each job that has `files_from` its copy of the other job's files, as soon as that job has completed.
+
+Only the finished copy is recorded. So a new leader begins again, and what the old one had stored goes with the job.
+"""
+
+import asyncio
+from concurrent.futures import Executor
+from dataclasses import dataclass, field
+
+from ebbtide.base.job_ids import plain_id
+from ebbtide.control.archive.catalogue import Catalogue
+from ebbtide.control.core import records
+from ebbtide.control.core.controller import Controller
+from ebbtide.control.core.job import Job
+from ebbtide.control.shell.slicing import Apply
+from ebbtide.job.spec import CheckpointRef
+from ebbtide.store.blobs import Blobs, BlobsError
+from ebbtide.store.first_files import copy_files, folder_of
+from ebbtide.store.origin import OlderJobError
+from ebbtide.store.redundancy import DamagedError
+
+_LOOK_EVERY_S = 0.2
+_RETRY_S = 5.0
+_AT_ONCE = 4
+
+
+@dataclass
+class FirstFiles:
+    """Makes the copies, for one leader term."""
+
+    core: Controller
+    blobs: Blobs
+    apply: Apply
+    threads: Executor
+    _copying: dict[str, asyncio.Task[None]] = field(default_factory=dict)  # by the full id of the job that gets it
+
+    async def run(self) -> None:
+        try:
+            while True:
+                for id in [id for id, task in self._copying.items() if task.done()]:
+                    self._copying.pop(id).result()
+                for job in self.core.dependencies.due_for_files():
+                    if job.full_id not in self._copying and len(self._copying) < _AT_ONCE:
+                        self._copying[job.full_id] = asyncio.create_task(self._copy(job))
+                await asyncio.wait(
+                    [*self._copying.values(), asyncio.create_task(asyncio.sleep(_LOOK_EVERY_S))],
+                    return_when=asyncio.FIRST_COMPLETED,
+                )
+        finally:
+            for task in self._copying.values():
+                task.cancel()
+
+    async def _copy(self, job: Job) -> None:
+        loop, outcome = asyncio.get_running_loop(), None
+        try:
+            if final := await self._final_checkpoint(job.submitted.files_from or ""):
+                outcome = await loop.run_in_executor(self.threads, copy_files, self.blobs, final, job.full_id)
+            cause = "it has been deleted"
+            if self._is_deleted(job):
+                await asyncio.to_thread(lambda: self.blobs.delete(self.blobs.keys(folder_of(job.full_id))))
+        except BlobsError:  # whoever else needs the store reports that it is down or full
+            return await asyncio.sleep(_RETRY_S)
+        except (DamagedError, OlderJobError) as error:
+            cause = str(error)
+        await self.apply(lambda now: self.core.files_copied(now, job, outcome or cause))
+
+    def _is_deleted(self, job: Job) -> bool:
+        return job.id in self.core.retention.erasing
+
+    async def _final_checkpoint(self, full_id: str) -> CheckpointRef | None:
+        id, catalogue = plain_id(full_id), Catalogue(self.blobs)
+        if job := self.core.jobs.get(id):
+            return job.record.checkpoints[-1] if job.full_id == full_id else None
+        query = self.core.archiver.query(id, None)
+        try:
+            entry = await asyncio.to_thread(catalogue.find, query) if query else None
+        except DamagedError as error:  # an update has replaced a page, or else the catalogue is rebuilt
+            raise BlobsError(str(error)) from None
+        if not entry or entry.full_id != full_id:
+            return None
+        loaded = records.Loaded((await asyncio.to_thread(catalogue.load, entry)).records)
+        return loaded.one(f"jobs/{id}", records.JobRecord).checkpoints[-1]
