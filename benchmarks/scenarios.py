@@ -57,7 +57,7 @@ def make_jobs(setting: Setting, length_s: float, shapes: Callable[[random.Random
     draw, jobs = random.Random(setting.seed), []
     for number, name in zip(range(setting.jobs), itertools.cycle(setting.kinds)):
         (kind, ranks), workers = KINDS[name], 8 if setting.jobs <= 12 else round(8 * 15 ** draw.random() ** 1.1)
-        iteration_s, shape = draw.uniform(0.8, 2.5), shapes(draw)
+        iteration_s, shape = draw.uniform(1.2, 2.5), shapes(draw)
         serial_s = iteration_s * (0.0 if name == "tight" else draw.uniform(0.1, 0.5))
         at_s, work_s = 0.0, []
         while at_s < length_s:

@@ -3,8 +3,8 @@
 One real controller process, on SQLite, serves stand-ins for agents and coordinators over real TLS sockets. 400 jobs
 start at 40 workers, all ask for 120 in the same moment, and then run on: 48,000 workers on 1,000 machines.
 
-With `--share`, the jobs start at 120 workers and are left to their policy. They all begin to share cores at once, widen
-to about 240 workers, and spread over twenty machines or more each.
+With `--share`, the jobs start at 120 workers and are left to their policy. They all begin to share cores at once, and
+are spread over more machines.
 """
 
 import asyncio
@@ -120,7 +120,7 @@ class Driver:
         await self.all_at(MOST)
 
     async def share(self, ids: list[str]) -> None:
-        await self.all_at(MOST + 1, lambda job: job.claim is not None)
+        await self.all_at(MOST, lambda job: job.claim is not None)
         await asyncio.sleep(SPREADING_S)
 
     async def all_at(self, workers: int, also: Callable[[api.JobSummary], bool] = lambda job: True) -> None:

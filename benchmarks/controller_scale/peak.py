@@ -1,8 +1,8 @@
 """The leader and a twentieth of the machines die at once, while every job is growing.
 
 The cluster is that of `stampede`. 400 jobs run on 40 whole cores each, and all 1,000 machines are up. Then every job
-asks for 120 workers. With `--share`, jobs of fixed size 120 are left to their policy instead. It widens them all at
-once, to about 240 workers that share 40 cores. Later their work rises to 114 cores, all at once.
+asks for 120 workers. With `--share`, jobs of fixed size 120 are left to their policy instead. They all begin to
+share at once, and use 40 cores each. Later their work rises to 114 cores, all at once.
 
 The kill comes when three quarters of the cores are taken. Machines die silently: no coordinator notices that its
 workers are gone. A stand-in iterates as soon as it is told to, so a real job adds the time to start and restore. It
@@ -42,6 +42,7 @@ from ebbtide.protocol import api
 
 LIGHT_CORES, HEAVY_CORES = 40.0, 114.0
 STEADY_S = 20.0
+SPREADING_S = 60.0  # after which jobs that share are moved over more machines
 SETTLE_S = 30.0  # by then a new leader has declared dead every machine that it is going to
 
 
@@ -61,7 +62,10 @@ class Peak:
             ThreadPoolExecutor(self._count) as self._threads,
         ):
             if self._share:
-                self._resize_all("widen", lambda: self._observed({"calibrating": False}))
+                with self._measuring("share"):
+                    self._observed({"calibrating": False})
+                    until("every job to share", lambda: self._metrics()["ebbtide_jobs_sharing"] == self._count)
+                    time.sleep(SPREADING_S)
                 with self._measuring("steady"):
                     time.sleep(STEADY_S)
                 with self._measuring("surge"):

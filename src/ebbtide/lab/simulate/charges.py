@@ -14,7 +14,7 @@ class Charges:
     # Machines.
     speed_spread: float = 0.0  # the fastest machine is at most this much faster than the slowest
     least_idle: float = 0.05  # of a machine's shared cores stays idle, however many jobs want them
-    # If others keep all the shared cores busy, a job's computing takes longer by the first figure, and by the second
+    # If others keep the shared cores busy, computing takes longer by the first figure, and parallel work by the second
     # for each doubling of its ranks beyond its fixed size. It also loses the third at each wait, as its ranks queue.
     crowding: float = 0.04
     crowding_by_ranks: float = 0.05

@@ -63,6 +63,7 @@ class VirtualJob:
         self._rank_bytes = job.blocks * job.block_bytes // self._ranks.count + charges.rank_bytes
         self._bias = random.Random(f"{seed}/{job.name}/baseline").lognormvariate(0, charges.baseline_error)
         self._fixed_speed = 0.0  # `mpiexec` would have kept the job's first machines, and waited for the slowest
+        self._credit_s = 0.0  # what it would have spent on an iteration's messages
         self._saved, self._shares = Totals(), False
         self._owners = self._ranks.in_order(1)
         self._next: dict[int, str] | None = None
@@ -70,12 +71,13 @@ class VirtualJob:
         self._save_at_s = self._review_at_s = math.inf
         self._began_s = self._done = 0.0  # of the iteration under way: when it began, and the part that is done
         self._pause_s = self._paused_s = 0.0  # still to come, and already spent in this iteration
-        self._own_s = self._start_s = self._iteration_s = self._busiest = 0.0
+        self._own_s = self._start_s = self._iteration_s = 0.0
         self._pace = Pace(0.0, 0.0, 1.0, 1.0)
         self._probes_s: dict[str, float] = {}
         self._slow_machines: list[str] = []
         sizes = np.arange(job.limits.min_workers, min(job.limits.max_workers, self._ranks.count) + 1)
-        shares = np.maximum(np.ceil(self._ranks.count / sizes) / self._ranks.count, self._ranks.shares.max())
+        self._heaviest = float(self._ranks.shares.max())
+        shares = np.array([self._even_share(size) for size in sizes.tolist()])
         self._curve = Curve(sizes.astype("<u2").tobytes(), shares.astype("<f4").tobytes())
 
     @property
@@ -148,6 +150,7 @@ class VirtualJob:
         job, totals, ranks, size = self.job, self.totals, self._ranks, len(self.tasks)
         recent = self._work_s[max(totals.iterations - 4, 0) : max(totals.iterations, 1)]
         work_s, baseline_s = sum(recent) / len(recent), self._bias * totals.fixed_s
+        share = self._pace.per_work / self._pace.slowdown * self._fixed_speed if not self._shares else ranks.fixed_share
         assert self.layout
         return Load(
             iterations=totals.iterations,
@@ -165,9 +168,11 @@ class VirtualJob:
             work_s=work_s,
             serial_s=job.serial_s,
             overhead_s=self.layout.latency_s + self._own_s / size,
-            share=self._busiest,
+            credit_s=self._credit_s,
+            share=share,
             fixed_share=ranks.fixed_share,
             curve=self._curve,
+            miss=share / self._even_share(size),
             pause_s=self._handoff_s(size),
             state_bytes=job.blocks * job.block_bytes,
             overhead_bytes=ranks.count * self._charges.rank_bytes,
@@ -177,13 +182,17 @@ class VirtualJob:
             slow_machines=self._slow_machines,
         )
 
+    def _even_share(self, size: int) -> float:
+        """The busiest worker's share of the work under an even map, without noise."""
+        return max(math.ceil(self._ranks.count / size) / self._ranks.count, self._heaviest)
+
     def _end_iteration(self, now: float) -> None:
         job, totals, pace, size = self.job, self.totals, self._pace, len(self.tasks)
         work_s, wall_s = self._work_s[totals.iterations], now - self._began_s
         used_s = (work_s + self._own_s + job.serial_s) * pace.cost
         assert self.layout
         totals.iterations += 1
-        totals.fixed_s += (work_s * self._ranks.fixed_share + job.serial_s) / self._fixed_speed
+        totals.fixed_s += (work_s * self._ranks.fixed_share + job.serial_s) / self._fixed_speed + self._credit_s
         totals.wall_s += wall_s
         totals.lost_s += self._paused_s + self.layout.latency_s + self._own_s / size
         totals.busy_s += (work_s + job.serial_s) * pace.cost / size
@@ -204,6 +213,8 @@ class VirtualJob:
         if self.outcome.started_s is None:
             self.outcome.started_s = now
             self._fixed_speed = float(self._machines.speeds[self._numbers(tasks)].min())
+            crossing_s = self._waits * charges.round_trip_s / 2 * (len(set(tasks.values())) > 1)
+            self._credit_s = crossing_s + (self._waits - 1) * charges.exchange_s
         else:
             self._pause_s += ranks * self._rank_bytes / charges.restore_bytes_per_s
 
@@ -265,7 +276,6 @@ class VirtualJob:
         self.layout = Layout(parts, self._shares, self.job.serial_s, latency_s, self._waits, crowding)
         rank_s = charges.block_s + charges.exchange_s * (self._waits - 1)
         self._own_s = size * charges.iteration_s + self._ranks.count * rank_s
-        self._busiest = float(np.bincount(self._owners, self._ranks.shares).max())
         numbers = {name: machines.number(name) for name in self.tasks.values()}
         self._probes_s = {name: PROBE_S / machines.speed(n) for name, n in numbers.items()}
         self._slow_machines = [name for name, n in numbers.items() if machines.slowness[n] >= WORTH_LEAVING]

@@ -43,7 +43,7 @@ class Layout(NamedTuple):
     serial_s: float
     latency_s: float  # of an iteration, in which no rank computes
     waits: int  # in an iteration
-    crowding: float  # its computing takes this much longer where other jobs keep all the shared cores busy
+    crowding: float  # its parallel work takes this much longer where other jobs keep all the shared cores busy
 
 
 class Need(NamedTuple):
@@ -108,13 +108,17 @@ class Machines:
         weights = on.weights(slack_s)
         computing_s = on.work * work_s[job] + on.serial_s
 
-        def times(available: Floats, cost: Floats) -> tuple[Floats, Floats]:
-            parallel = cost * np.maximum(on.longest, on.most_work / np.minimum(available, on.ranks))
-            serial_s = cost * on.serial_s / np.minimum(available, 1.0)
+        def times(available: Floats, crowded: Floats | float) -> tuple[Floats, Floats]:
+            parallel = (
+                (1 + on.crowding * crowded)
+                / speed
+                * np.maximum(on.longest, on.most_work / np.minimum(available, on.ranks))
+            )
+            serial_s = (1 + charges.crowding * crowded) / speed * on.serial_s / np.minimum(available, 1.0)
             return on.latency_s + on.largest(serial_s), on.largest(parallel)
 
         cost, available = 1 / speed, cores
-        rest_s, per_work = times(available, cost)
+        rest_s, per_work = times(available, 0.0)
         alone_s = rest_s + per_work * work_s
         rate = running / (alone_s * slowdown)  # iterations a second
         for _ in range(ROUNDS if len(on.rival) else 0):
@@ -125,7 +129,7 @@ class Machines:
                 left = cores - on.over_rivals(theirs * is_content)
                 available = np.maximum(left / (1 + on.over_rivals(weights * ~is_content)), 1e-6)
             cost = (1 + on.crowding * crowded) / speed
-            rest_s, per_work = times(available, cost)
+            rest_s, per_work = times(available, crowded)
             rest_s += on.waits * charges.shared_wait_s * on.largest(crowded)
             rate = (rate + running / (rest_s + per_work * work_s)) / 2
 
