@@ -1,5 +1,7 @@
 # The core scheduler
 
+Claims and eligibility are gone, and only replays still take turns. See [control groups](cores-by-control-groups.md).
+
 ## The problem
 
 A worker held a core through every barrier and serial phase, and real solvers kept only 59% of the billed cores busy. To sell those

@@ -1,5 +1,7 @@
 # Sharing cores through the kernel
 
+Nice values, claims and pauses are gone. [Control groups](cores-by-control-groups.md) have replaced them.
+
 ## The problem
 
 A worker took a core from a table, pinned its ranks there, and looked every 2 to 25 ms to see whether they all waited. Public MPI programs

@@ -1,5 +1,7 @@
 # Which jobs can share a machine, and who goes first
 
+Guests, nice values and pauses are gone. [Control groups](cores-by-control-groups.md) have replaced them.
+
 ## The problem
 
 [Spread jobs](fleet-of-processes.md) waited for a core a third of their time or more, on machines with 1.3 to 2.6 idle cores. Those with serial phases did worst. Was the kernel steered badly, or was the load too high?

@@ -21,4 +21,6 @@ with a group of its own, and leaves one stopped for ever if it changes group bet
 
 The daemon is now killed with its rank, as a traced one is, and no longer only with the worker. With `ptrace` denied, the test on shared cores fails without this and passes with it.
 
-**Tests.** `tests/cores/test_daemons.py` and `tests/snapshot/test_untraced.py`.
+Ranks are no longer paused, and a daemon is now in its job's [control group](../cores-by-control-groups.md).
+
+**Tests.** `tests/cores/test_groups.py` and `tests/snapshot/test_untraced.py`.
