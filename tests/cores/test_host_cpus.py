@@ -4,14 +4,17 @@ import os
 import random
 import sys
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
+from ebbtide.base import linux
 from ebbtide.base.history import History
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.launcher.cores import host_cpus
 from ebbtide.launcher.cores.floating import Reading
 from ebbtide.launcher.cores.table import WHOLE, Cores, CoreTable
+from ebbtide.launcher.cores.worker_core import WorkerCore
 from tests.cores.rig import SharedMachine
 from tests.cores.test_dedicated import cpus_of, ranks_of
 
@@ -79,6 +82,16 @@ def test_a_worker_that_takes_a_core_on_the_cpu_of_another_keeps_its_own(table):
     keep(table, 2, 1)
     table.move_cores(keep(table, 1, 0), [1])
     assert table.floating_cpus == [0, 1, 2]
+
+
+async def test_workers_keep_apart_on_a_machine_with_more_cores_than_its_host(monkeypatch):
+    monkeypatch.setattr(os, "sched_getaffinity", lambda pid: {0, 1})
+    monkeypatch.setattr(linux, "current_cpu", lambda: 0)
+    cores, tenants = Cores.create(8, None), mock.Mock(cpu_s=lambda: 0.0, readings=dict)
+    workers = [WorkerCore(CoreTable(cores, History("worker")), "job", tenants) for _ in range(3)]
+    for worker in workers[::2]:
+        worker.follow(is_running=True, is_member=True, is_held=False)
+    assert [worker.cpus for worker in workers[::2]] == [{0}, {1}]
 
 
 BINDS = """
