@@ -4,6 +4,7 @@ import contextlib
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import TYPE_CHECKING, Any, get_args
 
 import click
@@ -141,7 +142,9 @@ def submit(
     Options override the keys of a job file. The modules that FILE.py imports from its own folder go with it.
     """
     from ebbtide.client.submission import load_job_config
+    from ebbtide.job.process.fresh import IN_COMMAND
 
+    click.get_current_context().call_on_close(partial(IN_COMMAND.reset, IN_COMMAND.set(True)))
     if parsable and as_json:
         raise click.UsageError("give --parsable or --json, not both")
     config = load_job_config(target)

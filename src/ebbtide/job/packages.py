@@ -21,8 +21,8 @@ def installed(folders: Sequence[str] = ()) -> Packages:
 def providing(modules: Collection[str], folders: Sequence[str] = ()) -> Packages:
     """The installed packages that hold any of these top-level modules."""
     wanted = set(modules) - {"ebbtide"}
-    found = _metadata_folders(folders)
-    return {name: version for name, (version, folder) in found.items() if wanted & _modules(name, folder)}
+    found = _metadata_folders(folders) if wanted else {}
+    return {name: version for name, (version, folder) in found.items() if _holds_any(name, folder, wanted)}
 
 
 def own_release() -> Packages:
@@ -47,8 +47,10 @@ def _metadata_folders(folders: Sequence[str]) -> dict[str, tuple[str, Path]]:
     return found
 
 
-def _modules(name: str, metadata: Path) -> set[str]:
+def _holds_any(name: str, metadata: Path, modules: set[str]) -> bool:
     """An editable package, or one of Debian's, may not list its files. Its own name is then the best that is known."""
     package = importlib.metadata.PathDistribution(metadata)
-    listed = re.findall(r"^(\w+)[/.][^,]*(?:py|so),", package.read_text("RECORD") or "", re.MULTILINE)
-    return {name.replace("-", "_"), *listed, *(package.read_text("top_level.txt") or "").split()}
+    if modules & {name.replace("-", "_"), *(package.read_text("top_level.txt") or "").split()}:
+        return True
+    record = "\n" + (package.read_text("RECORD") or "")
+    return bool(re.search(rf"\n(?:{'|'.join(map(re.escape, sorted(modules)))})[/.][^,]*(?:py|so),", record))

@@ -65,7 +65,7 @@ def build(
     with exiting_on_termination(), ExitStack() as cleanup:
         scratch = Path(tempfile.mkdtemp(prefix=HELD_PREFIX, dir=visible_temporary())).resolve()
         cleanup.callback(remove_tree, scratch)
-        built, inputs, reached = fresh.call(partial(_build, scratch, chosen, order), project.root)
+        built, inputs, reached = fresh.call(partial(_build, scratch, chosen, order), project.root, may_fork=True)
         _check_reached(chosen, {path for path in map(Path, reached) if path.parent != project.root})
         named = {(project.file.parent / pattern).resolve() for pattern in include}
         chosen = _without(chosen, {Path(one.path).resolve() for one in inputs} - named - {project.file.resolve()})

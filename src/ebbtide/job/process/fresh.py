@@ -12,8 +12,10 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import traceback
 from collections.abc import Callable
+from contextvars import ContextVar
 from os import _exit as exit_at_once  # `crashes.record_in` wraps `os._exit`
 from pathlib import Path
 from typing import NoReturn, TypeVar
@@ -29,12 +31,15 @@ from ebbtide.job.process.position import Position, tracker
 T = TypeVar("T")
 
 _NESTED = "EBBTIDE_IN_FRESH_PROCESS"
+# Set by `ebbtide submit`. Any other caller may have loaded libraries, such as MPI, that do not survive a fork.
+IN_COMMAND = ContextVar("in_command", default=False)
 
 
-def call(function: Callable[[], T], code_folder: Path) -> T:
+def call(function: Callable[[], T], code_folder: Path, may_fork: bool = False) -> T:
     """Returns what `function`, which must be picklable, returns. A JobError or a crash there is a JobError here.
 
-    A stack names files from `code_folder`.
+    A stack names files from `code_folder`. `may_fork` says that the function runs the job's code only in a further
+    interpreter. A fork then spares a command the third of a second in which a new one would import Ebbtide again.
     """
     if _NESTED in os.environ:
         raise JobError('importing the job\'s file submits or runs a job; put that under `if __name__ == "__main__":`')
@@ -43,7 +48,8 @@ def call(function: Callable[[], T], code_folder: Path) -> T:
         # The request and the answer follow each other in one file, whose position the two processes share.
         answer_start = exchange.write(pickle.dumps(function))
         exchange.seek(0)
-        status = _run(exchange.fileno(), record.file)
+        start = _forked if may_fork and IN_COMMAND.get() and threading.active_count() == 1 else _spawned
+        status = _run(exchange.fileno(), record.file, start)
         exchange.seek(answer_start)
         if not (answer := exchange.read()):
             raise JobError(f"the job's process ended, {crashes.describe(status)}{record.describe()}")
@@ -54,24 +60,50 @@ def call(function: Callable[[], T], code_folder: Path) -> T:
     return result
 
 
-def _run(exchange: int, record: int) -> int:
+def _run(exchange: int, record: int, start: Callable[[socket.socket, list[int]], Callable[[], int]]) -> int:
     """Returns the wait status of the job's process, once all that it started has ended too."""
     ours, theirs = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    files = (theirs.fileno(), exchange, record)
     with theirs:
-        process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__, *map(str, files)],
-            stdin=subprocess.DEVNULL,
-            stdout=2,  # what the job prints must not mix with what scripts read
-            env=os.environ | ENVIRONMENT | {_NESTED: "1"},
-            pass_fds=files,
-        )
-    with process, ours:
-        while message := ours.recv(supervisor.MESSAGE_BYTES):
-            event = msgspec.msgpack.decode(message, type=supervisor.Ended | supervisor.Stopped)
-            if isinstance(event, supervisor.Ended):
-                return event.status
-    raise JobError(f"the process that was to run the job ended with status {process.returncode}")
+        wait = start(ours, [theirs.fileno(), exchange, record])
+    try:
+        with ours:
+            while message := ours.recv(supervisor.MESSAGE_BYTES):
+                event = msgspec.msgpack.decode(message, type=supervisor.Ended | supervisor.Stopped)
+                if isinstance(event, supervisor.Ended):
+                    return event.status
+    finally:
+        status = wait()
+    raise JobError(f"the process that was to run the job ended with status {status}")
+
+
+def _spawned(_: socket.socket, files: list[int]) -> Callable[[], int]:
+    """Starts a process that calls `_serve`. Returns a call that waits for its exit status."""
+    return subprocess.Popen(
+        [sys.executable, "-P", "-m", __name__, *map(str, files)],
+        stdin=subprocess.DEVNULL,
+        stdout=2,  # what the job prints must not mix with what scripts read
+        env=os.environ | ENVIRONMENT | {_NESTED: "1"},
+        pass_fds=files,
+    ).wait
+
+
+def _forked(callers_end: socket.socket, files: list[int]) -> Callable[[], int]:
+    """As `_spawned`."""
+    for stream in filter(None, (sys.__stdout__, sys.__stderr__)):
+        stream.flush()
+    if pid := os.fork():
+        return lambda: os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+    try:
+        callers_end.close()
+        for number in signal.valid_signals():
+            if callable(signal.getsignal(number)):
+                signal.signal(number, signal.SIG_DFL)
+        os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+        os.dup2(2, 1)
+        os.environ |= ENVIRONMENT | {_NESTED: "1"}
+        _serve(*files)
+    finally:
+        exit_at_once(1)
 
 
 def _serve(channel: int, exchange: int, record: int) -> NoReturn:
