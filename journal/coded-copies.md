@@ -99,11 +99,11 @@ Rejected on paper: a buffer that the worker shares with its keeper would save on
 
 ## Time
 
-Two ranks of 256 MiB on two machines, which reduce every 50 µs and change every page. Seconds lost for each of four copies, and their median as a share of 25 s:
+Two ranks of 256 MiB on two machines, which reduce every 50 µs and change every page. Seconds lost for a copy, as the median of four in each of three alternating runs, and the worst run as a share of 25 s:
 
 | before | now |
 | --- | --- |
-| 0.35, 0.36, 0.42, 0.47: 1.5% | 0.30, 0.33, 0.34, 0.41: 1.3% |
+| 0.39, 0.35, 0.39: 1.6% | 0.34, 0.30, 0.35: 1.4% |
 
 The 3.5% had been measured with four ranks on a busier host, and two cores could not repeat that. The gain is in the hold and the capture, which fell from 115 ms to 40, probably since programs' heaps now have huge pages. The copy itself did not get quicker.
 Of its 200 ms, sending takes 80, receiving 60, hashing 30, the own keeper 20 and the lookups 25. The floor is about 170.
