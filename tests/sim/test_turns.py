@@ -144,9 +144,9 @@ def test_a_suspension_needs_no_turn_and_nobody_is_let_in_beside_it(fleet):
     stopping, before = set(many.waiting()[-4:]), many.storing()
     for job in stopping:
         many.world.client.ask("suspend", job)
-    many.world.run(5)
+    many.world.run(8)  # two iterations on the slowest machine
     assert many.storing() - before == stopping
-    many.world.run(15)
+    many.world.run(12)
     assert many.storing() <= before | stopping
 
 

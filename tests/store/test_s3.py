@@ -136,6 +136,7 @@ def two_nodes(server, stranger, monkeypatch):
     """A client that asks `server` first, and never takes it for dead."""
     monkeypatch.setattr(s3, "PROBE_S", 600.0)
     monkeypatch.setattr(s3_endpoints, "SLOW_S", 0.2)
+    monkeypatch.setattr(s3_endpoints, "BEARABLE_S", 0.2)
     blobs = open_blobs(S3Spec([server.url, stranger.url], "ours", "key", "secret", "region", timeout_s=600.0))
     blobs._endpoints.failed_at = {server.url: -math.inf, stranger.url: -math.inf}
     yield blobs
@@ -164,9 +165,11 @@ def test_a_slow_write_is_not_repeated_but_the_next_goes_to_another_node(two_node
 def test_where_all_nodes_are_slow_the_quickest_is_asked_and_a_read_waits_longer_for_it():
     nodes = s3_endpoints.Endpoints(["a", "b", "c"])
     at_first = nodes.in_order(0.0)
-    for node, waited_s in ("a", 9.0), ("b", 3.0), ("c", 2.0), ("a", 0.1):
+    nodes.waited(5.0, at_first[0], 2.0)
+    assert nodes.in_order(5.0) == at_first
+    for node, waited_s in ("a", 9.0), ("b", 5.0), ("c", 4.0), ("a", 0.1):
         nodes.waited(10.0, node, waited_s)
-    assert nodes.in_order(11.0) == ["c", "b", "a"] and nodes.patience_s(11.0, "b") == 6.0
+    assert nodes.in_order(11.0) == ["c", "b", "a"] and nodes.patience_s(11.0, "b") == 10.0
     nodes.failed_at["c"] = 11.0
     assert nodes.in_order(12.0) == ["b", "a", "c"]
     assert nodes.in_order(12.0 + s3_endpoints.AVOID_S) == at_first

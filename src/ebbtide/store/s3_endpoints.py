@@ -9,6 +9,7 @@ from queue import Empty, SimpleQueue
 from typing import TypeVar
 
 SLOW_S = 1.0  # no request moves more than a few MiB, so one that takes longer has been kept waiting
+BEARABLE_S = 3.0  # up to this, a client stays with its endpoint, since one that it has not tried may be far worse
 AVOID_S = 300.0  # an endpoint that has failed or been slow; if for ever, restarts would herd all clients onto a few
 
 T = TypeVar("T")
@@ -24,7 +25,11 @@ class Endpoints:
 
     def in_order(self, now: float) -> list[str]:
         """Those that have failed come last, and before them those that have been slowest."""
-        return sorted(self.failed_at, key=lambda one: (max(self.failed_at[one], now - AVOID_S), self._slow_s(now, one)))
+
+        def badness(endpoint: str) -> tuple[float, float]:
+            return max(self.failed_at[endpoint], now - AVOID_S), max(self._slow_s(now, endpoint), BEARABLE_S)
+
+        return sorted(self.failed_at, key=badness)
 
     def waited(self, now: float, endpoint: str, waited_s: float) -> None:
         """A request has taken this long, or has waited this long so far."""

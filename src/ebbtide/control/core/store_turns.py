@@ -17,7 +17,7 @@ from ebbtide.base.text import size_text
 from ebbtide.protocol.control import StoreUse
 
 PROMPT_S = 5.0  # a save is prompt if it ends within this time,
-PROMPT_BYTES_PER_S = 8 << 20  # or if each worker stores this much, which sixteen can through a link of 1 Gbit/s
+PROMPT_BYTES_PER_S = 4 << 20  # or if each worker stores this much, which sixteen easily can through 1 Gbit/s
 HEADROOM = 1.25  # keeps the store busy between two saves, and shows when it could take more
 FIRST_BYTES_PER_S = 8 << 20  # the store is taken to be at least this quick, unless a save has just been slow
 MEMORY_S = 120.0
