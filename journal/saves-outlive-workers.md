@@ -1,5 +1,7 @@
 # Saves that outlive their workers
 
+Jobs now [take turns at the store](turns-at-the-store.md).
+
 ## The problem
 
 Stress runs of release b21e84fa gave no wrong answer, but showed that saving is the first thing to break at full size. Each figure is one run with sleeping jobs, on a shared host.

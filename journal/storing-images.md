@@ -1,5 +1,7 @@
 # Storing ranks' images
 
+Compression, the place of hashes and the rule for old streams are superseded by [Storing fewer bytes](fewer-stored-bytes.md).
+
 ## The problem
 
 A rank that is saved whole is large even if its state is tiny. A review measured an empty Python rank at 12.4 MiB with NumPy, 32.8 with

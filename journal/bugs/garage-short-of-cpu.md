@@ -18,12 +18,12 @@ A node's peak is 540 to 710 MiB before any upload, and we did not look for the c
 A job read the stored libraries at its first fast copy, again at its first save, and again at each retry. A worker now reads them once. Our first version trusted that reading for the whole attempt, so a save after a loss could rest on lost libraries. It now lasts only until a save.
 A node that catches up polled the admin API some 15 times a second. Each of those polls now slows to one a second as the wait goes on.
 
-**Still open.** Jobs do not take turns, so all of a large batch's first saves end late. Each job still reads its libraries and their parity once, since only that finds damage which keeps their size.
+Jobs now [take turns](../turns-at-the-store.md). We had rejected that, for fear that a quick store would make the last of a batch wait; it does not, since the number of turns follows the measured rate. A job reads the libraries in its first turn, and no longer at its first fast copy.
+
+**Still open.** Each job still reads its libraries and their parity once, since only that finds damage which keeps their size. Trusting another job's recent check would fail `test_a_new_job_never_relies_on_a_copy_that_is_spoilt_since_it_was_checked`.
 Memory is not bounded for slow senders, and the launcher keeps about 1 MiB of each upload that waits. The 485 machines have not been run again.
 
-**Rejected, by reasoning.** The leader could grant turns at first saves. But each round of turns takes a report, so on a store that keeps up, the last of a large batch would save long after the promised 10 s.
-
 **Tests.** `tests/store/test_garage_nodes.py::test_a_settled_store_answers_listings_and_absences_without_costly_admin_calls`, `tests/store/test_mapped_files.py::test_jobs_that_first_save_together_store_their_libraries_once_and_read_none`,
-`tests/store/test_garage_under_load.py` and `tests/store/test_repeated_saves.py::test_a_job_reads_the_stored_libraries_only_once`.
-`tests/known_issues/test_stores.py` counts the two loads that are known to remain: all of 64 jobs upload their first images at once, and ten jobs read 20 MiB for a library of 1 MiB.
+`tests/store/test_garage_under_load.py`, `tests/sim/test_turns.py` and `tests/store/test_repeated_saves.py::test_a_job_reads_the_stored_libraries_only_once`.
+`tests/known_issues/test_stores.py` counts the load that is known to remain: ten jobs read 20 MiB for a library of 1 MiB.
 It does not time a starved node.

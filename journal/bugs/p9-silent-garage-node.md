@@ -25,7 +25,9 @@ Repeating the request at a second endpoint was rejected by reasoning. It would d
 | A small read, median of 500 | 1.92 to 2.10 ms | 1.96 to 2.15 ms |
 | Six threads that write 8 MiB objects | 203 to 242 MiB/s | 194 to 241 MiB/s |
 
-**Still open.** Requests that are sent before either cut still wait for it. Garage asks only two nodes at first, and has no setting to ask the third early (`try_call_many_inner` in its `rpc_helper.rs`).
+A read now [goes to a second endpoint](../choosing-a-store-node.md) after a second, and later requests avoid the first.
+
+**Still open.** Writes that are sent before either cut still wait for it. Garage asks only two nodes at first, and has no setting to ask the third early (`try_call_many_inner` in its `rpc_helper.rs`).
 A shorter limit would cut off busy nodes. The launcher's cut needs the right to trace a child.
 
 **Tests.** `tests/store/test_garage_nodes.py::test_a_silent_node_is_dropped_and_connected_again`, `tests/store/test_garage_under_load.py`, and for the open part `tests/known_issues/test_stores.py`.
