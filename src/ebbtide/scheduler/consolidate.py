@@ -80,18 +80,24 @@ class Consolidator:
 
     def consolidate(self, supply: Supply, need: Need, tenants: Sequence[Tenant], occupancy: Occupancy) -> None:
         """Sets `leaving`: the surplus machines that jobs should now move off."""
-        now, ledger, chosen, idle = supply.now, supply.ledger, set(self.leaving), need.idle()
-        if idle < supply.slots:
+        now, ledger, chosen = supply.now, supply.ledger, set(self.leaving)
+        # A machine that is chosen stays so until the upper threshold calls for it, or noise would waste its moves.
+        idle, most_idle = need.idle(), need.idle(1.0)
+        if (most_idle if chosen else idle) < supply.slots:
             self.cancel()
             return
         left_s = {
             machine.id: left
             for machine in supply.up.values()
-            if (left := ledger.paid_s(now, machine) - ledger.settings.release_margin_s) <= EMPTYING_S
-            and machine.slots <= idle
+            if (
+                (left := ledger.paid_s(now, machine) - ledger.settings.release_margin_s) <= EMPTYING_S
+                or machine.id in chosen
+            )
+            and machine.slots <= (most_idle if machine.id in chosen else idle)
             and machine.id in ledger.reachable
             and machine.id not in need.match.needed
         }
+        idle = min(max(idle, sum(supply.up[machine].slots for machine in chosen & left_s.keys())), most_idle)
         takes_s: dict[str, float] = {}
         is_wasteful = idle >= WASTEFUL_MACHINES * supply.slots and idle >= WASTEFUL_IDLE * need.wanted
         for demand in (tenant.demand for tenant in tenants):

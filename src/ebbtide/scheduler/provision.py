@@ -72,11 +72,14 @@ class Need:
         missing = self.wanted + self.spare - self.cores - ROUNDING
         return (max(missing, self.match.missing) if self.match.mixed else missing) - self._supply.coming
 
-    def idle(self) -> float:
-        """The cores that are up, and could go. Beyond the quota, none is kept as a spare or as headroom."""
+    def idle(self, threshold_part: float = LOWER_PART) -> float:
+        """The cores that are up and could go, while the load stays under this part of the upper threshold.
+
+        Beyond the quota, none is kept as a spare or as headroom.
+        """
         idle = self.match.idle if self.match.mixed else self.cores - self.wanted
         beyond_quota = (len(self._supply.up) - self._supply.quota) * self._supply.slots
-        headroom = self.shared * (1 / LOWER_PART - 1)  # so that the load stays under the upper threshold afterwards
+        headroom = self.shared * (1 / threshold_part - 1)
         return max(idle - headroom - self.spare - self._gathering, min(idle, beyond_quota)) + ROUNDING
 
 
