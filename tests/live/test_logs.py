@@ -77,3 +77,29 @@ def test_a_block_that_prints_on_while_another_fails_leaves_no_gap(client):
     assert client.wait(job, 120).state == "failed"
     lines = list(client.logs(job))
     assert not [line.text for line in lines if "missing" in line.text]
+
+
+class FlushesBeforeAnotherFails(ebbtide.Job):
+    """A worker reads quick lines only after a rest, and keeps half a line back until the rest of it comes."""
+
+    blocks = 2
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        if block.index == 0:
+            for number in range(20):
+                print(number, flush=True)
+                time.sleep(0.001)
+            print("half", end="", flush=True)
+        block.allreduce(0)
+        assert block.index == 0
+        block.allreduce(0)
+
+
+def test_a_failed_jobs_log_has_all_that_another_workers_block_had_flushed(client):
+    job = client.submit(FlushesBeforeAnotherFails, workers=2, policy="fixed").id
+    assert "AssertionError" in client.wait(job, 120).error
+    printed = "".join(line.text for line in client.logs(job, saved=True) if line.rank == 0)
+    assert printed.split() == [*map(str, range(20)), "half"]
