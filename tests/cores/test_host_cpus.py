@@ -1,5 +1,6 @@
 """Where ranks run on a machine with no CPUs of its own, and where they may bind themselves on any."""
 
+import asyncio
 import os
 import random
 import sys
@@ -116,4 +117,6 @@ async def test_ranks_that_keep_binding_themselves_to_one_cpu_still_have_their_wo
         await machine.advance(job, 1)
         await machine.until(lambda: len(ranks_of(machine, job)) == 2)
         await machine.advance(job, 2)
-        assert cpus_of(machine, job) == ({frozenset(cpus)} if claim else {frozenset([cpu]) for cpu in cpus})
+        for _ in range(10):
+            await asyncio.sleep(0.05)
+            assert cpus_of(machine, job) == ({frozenset(cpus)} if claim else {frozenset([cpu]) for cpu in cpus})
