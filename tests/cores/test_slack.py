@@ -3,7 +3,7 @@
 import pytest
 from msgspec import structs
 
-from ebbtide.autoscale.priority import HOPELESS_S, counted_slack_s, weights
+from ebbtide.autoscale.priority import CATCH_UP_S, HOPELESS_S, counted_slack_s, weights
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.protocol import peer
 from ebbtide.runtime.worker.core import Worker
@@ -38,11 +38,12 @@ def test_setup_and_restore_have_a_slack(heard):
     assert None not in {go.slack_s for go in heard}
 
 
-def test_the_slack_allows_for_the_doubt_in_the_baseline(heard, monkeypatch):
+@pytest.mark.parametrize(("blocks", "slack_s"), [(2, 10), (8, 10 + CATCH_UP_S)])
+def test_the_slack_allows_for_doubt_in_the_baseline_and_for_spare_ranks(heard, monkeypatch, blocks, slack_s):
     load, times = PerformanceModel.load, {"baseline_s": 110, "doubt_s": 10, "wall_s": 100}
     monkeypatch.setattr(PerformanceModel, "load", lambda *args: structs.replace(load(*args), **times))
-    Stage(Ring(8, 10**9), 2, shares=True).run_to(3)
-    assert heard[-1].slack_s == pytest.approx(10)
+    Stage(Ring(blocks, 10**9), 2, shares=True).run_to(3)
+    assert heard[-1].slack_s == pytest.approx(slack_s)
 
 
 def test_near_the_deadline_a_second_halves_a_weight():
