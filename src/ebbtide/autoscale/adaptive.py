@@ -22,6 +22,7 @@ FIRST_S = 15.0  # and for this long
 TREND_S, RECENT_S = 60.0, 15.0  # the memories of the moving averages
 # A tight job waits more often than this, in real seconds, or computes for more than this part of its time.
 LEAST_WAIT_GAP_S, MOST_BUSY = 0.004, 0.9
+ALWAYS_BUSY = 0.96  # a job that computes for more does not begin to share even if it has spare ranks
 HYSTERESIS = 1.25  # a job that shares goes on doing so until it is this much tighter
 MOST_CROSSING = 0.02  # of its time may go on crossing the network, for a job to be spread over machines
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
@@ -33,7 +34,8 @@ BEHIND_S = (
 )
 # A job that cannot catch up soon stops sharing if it takes this many times its allowed time, though it has room.
 DEAR, DEAR_FOR_S = 1.15, 20.0
-RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time
+RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time,
+RETRY_GAP_S = 0.02  # unless it waits more often than this, which explains the loss
 
 
 @dataclass
@@ -77,11 +79,12 @@ class Adaptive:
             return "it does not lend cores" if situation.may_lend else "each worker takes several cores"
         trend, limits = self._trend, situation.limits
         leniency = 1.0 if situation.need is None else HYSTERESIS
-        gap_s = self._iteration_s(load) / max(trend.waits, 1.0) / situation.speed
+        gap_s = self._gap_s(load, situation)
         if gap_s * leniency < LEAST_WAIT_GAP_S:
             return f"it waits every {1000 * gap_s:.2g} ms, which is too often to lend cores"
         busy = trend.need * limits.stretch / limits.workers
-        if (1 - busy) * leniency < 1 - MOST_BUSY and not situation.has_spare_ranks:
+        is_always_busy = busy > ALWAYS_BUSY and situation.need is None
+        if is_always_busy or ((1 - busy) * leniency < 1 - MOST_BUSY and not situation.has_spare_ranks):
             return f"it computes for {min(busy, 1):.0%} of its time, so it has little to lend"
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
@@ -97,14 +100,17 @@ class Adaptive:
         """
         recent, now, slack_s, machines = self._recent, situation.now, situation.slack_s(load), situation.machines_load
         has_all_room = self._trend.need >= thresholds(slack_s, situation).upper * situation.limits.workers
+        may_grow = situation.size < situation.clamp(situation.limits.workers + 1)
+        has_all_room &= not (situation.has_spare_ranks and may_grow and slack_s > -2 * BEHIND_S)
         is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
-        is_losing = situation.need is not None and slack_s < 0 < recent.wall_s - recent.allowed_s
+        is_losing = situation.need is not None and slack_s < 0 and (recent.is_behind or self._trend.is_behind)
         is_losing &= has_all_room or (is_dear and not situation.has_spare_ranks)
         patience_s = DEAR_FOR_S if is_dear and not situation.has_spare_ranks else situation.boot_s + NOTICE_S
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
         if now - self._losing_since > patience_s:
             self._whole_until, self._retry_s = now + self._retry_s, 2 * self._retry_s
-        return now < self._whole_until
+        has_lost = self._whole_until > -math.inf
+        return now < self._whole_until or (has_lost and self._gap_s(load, situation) < RETRY_GAP_S)
 
     def _share(self, load: Load, situation: Situation) -> Recommendation:
         fixed, need, slack_s = situation.limits.workers, self._trend.need, situation.slack_s(load)
@@ -132,6 +138,10 @@ class Adaptive:
     def _iteration_s(self, load: Load) -> float:
         """At fixed size."""
         return load.serial_s + load.credit_s + self._trend.work_s * load.fixed_share
+
+    def _gap_s(self, load: Load, situation: Situation) -> float:
+        """The real seconds from one of a worker's waits to the next."""
+        return self._iteration_s(load) / max(self._trend.waits, 1.0) / situation.speed
 
     def _crossing_part(self, load: Load, situation: Situation) -> float:
         """The part of the job's time that its messages would take, if all of them crossed the network."""

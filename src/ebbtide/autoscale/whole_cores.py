@@ -14,6 +14,7 @@ from ebbtide.model.load import Load
 
 HORIZON_S = 200.0  # spare slack is spent, and missing slack is won back, over this long
 BAND = 0.04  # from the middle to each threshold
+SPARE_S = 10.0  # of slack is kept beyond what a smaller size needs, or noise would drive the job from that at once
 LEAST_GAIN = 0.03  # of its cost, for a job to shrink; and of its time, for it to grow
 
 
@@ -38,8 +39,9 @@ class WholeCores:
         # The slack must last for one boot, even if the job suddenly needs its whole fixed size.
         fewest = min(math.ceil(fixed * (1 - spare_s / (situation.boot_s + NOTICE_S))), fixed)
         fewest = situation.clamp(max(fewest, situation.memory_floor(load)))
+        smallest = math.ceil(fixed * (1 - (spare_s - SPARE_S) / (situation.boot_s + NOTICE_S)))  # that it shrinks to
         most = max(situation.clamp(math.ceil(MOST_CORES * fixed) if slack_s < 0 else fixed), fewest)
-        is_allowed = (sizes >= fewest) & (sizes <= most)
+        is_allowed = (sizes >= max(fewest, min(smallest, size, fixed))) & (sizes <= most)
         # A new size must keep pace by itself, or the job would have to leave it once its slack was spent.
         costs = np.where(is_allowed & (loads <= min(middle, 1)), sizes * loads, np.inf)
         if not np.isfinite(costs.min()):

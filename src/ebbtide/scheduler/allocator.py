@@ -102,7 +102,7 @@ class Allocator:
         too_small = dict.fromkeys(supply.small_hosts.to_release(occupancy.occupied), "no waiting worker fits on it")
         closed = too_small | dict.fromkeys(leaving, why) | supply.avoided()
 
-        placement = Placement(supply, occupancy, closed, tenants, match.mixed)
+        placement = Placement(supply, occupancy, self._costs, closed, tenants, match.mixed)
         may_level = yield from placement.run(only_recoveries)
         restarted = (t for t in tenants if t.demand.stage is Stage.RECOVERING and not t.demand.may_be_at_fault)
         self._retried = supply.barred & self._retried.union(*(t.workers.keys() & t.demand.barred for t in restarted))

@@ -154,8 +154,7 @@ class Leveller:
         return machine in self._occupancy.cores and tenant.workers.get(machine, 0) > stays
 
     def _may_enter(self, tenant: Tenant, machine: str, is_pressed: bool = False) -> bool:
-        """A job with no spare ranks would wait for a slower machine, however idle that is."""
-        is_fast = tenant.sharing.has_spare_ranks or self._costs.is_as_fast(machine, tenant.workers)
+        is_fast = not self._costs.is_too_slow(machine, tenant)
         return is_fast and machine not in (self._slow if is_pressed else self._shunned)
 
     def _idlest(self, tenant: Tenant, count: int, is_pressed: bool) -> list[str]:

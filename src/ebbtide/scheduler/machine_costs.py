@@ -38,6 +38,7 @@ class MachineCosts:
     def __init__(self) -> None:
         self.costs: dict[str, float] = {}
         self._probes_s: dict[str, float] = {}
+        self._yardsticks: dict[str, str] = {}  # by job: the slowest of its first machines, for as long as that is up
         self._readings: dict[str, _Reading] = {}
         self._measured_at = -math.inf
 
@@ -55,15 +56,18 @@ class MachineCosts:
             self._probes_s.update(demand.probes_s)
             if demand.held != demand.members or bool(demand.need) != bool(demand.sharing):
                 unsettled.update(demand.held)
+        kept = {job: machine for job, machine in self._yardsticks.items() if machine in up}
+        probed = (tenant.demand for tenant in tenants if tenant.demand.probes_s)
+        self._yardsticks = {d.job: kept.get(d.job) or max(d.probes_s, key=d.probes_s.__getitem__) for d in probed}
         self._readings = {m: self._readings.get(m) or _Reading(now, *times[m]) for m in up if m in times}
         for machine, reading in self._readings.items():
             core_s, idle_s = times[machine]
             if core_s > reading.core_s and usual.used[machine] > ROUNDING and machine not in unsettled:
                 busy = up[machine].slots * (1 - (idle_s - reading.idle_s) / (core_s - reading.core_s))
                 whole, passed_s = usual.planned[machine] - usual.shared[machine], now - reading.at
-                kept = math.exp(-passed_s / MEMORY_S)
-                reading.busy_s = kept * reading.busy_s + passed_s * max(busy - whole, 0.0)
-                reading.expected_s = kept * reading.expected_s + passed_s * usual.used[machine]
+                part = math.exp(-passed_s / MEMORY_S)
+                reading.busy_s = part * reading.busy_s + passed_s * max(busy - whole, 0.0)
+                reading.expected_s = part * reading.expected_s + passed_s * usual.used[machine]
             if core_s != reading.core_s:  # an agent that has restarted counts from 0
                 reading.at, reading.core_s, reading.idle_s = now, core_s, idle_s
         self._compare(up)
@@ -77,7 +81,9 @@ class MachineCosts:
             cost = (one.busy_s * expected_s / busy_s + doubt_s) / (one.expected_s + doubt_s)
             self.costs[machine] = min(max(cost, LEAST_COST), MOST_COST)
 
-    def is_as_fast(self, machine: str, others: Mapping[str, int]) -> bool:
-        """Whether a machine's cores are no slower than the slowest of these others', as far as is known."""
-        slowest_s = max(self._probes_s.get(other, 0.0) for other in others) or math.inf
-        return self._probes_s.get(machine, 0.0) <= AS_FAST * slowest_s
+    def is_too_slow(self, machine: str, tenant: Tenant) -> bool:
+        """A job with no spare ranks would wait for a machine slower than its first ones, however idle that is."""
+        if tenant.sharing.has_spare_ranks:
+            return False
+        own_s = self._probes_s.get(self._yardsticks.get(tenant.demand.job, ""), math.inf)
+        return self._probes_s.get(machine, 0.0) > AS_FAST * own_s

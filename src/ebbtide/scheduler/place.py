@@ -14,6 +14,7 @@ from itertools import accumulate
 
 from ebbtide.base.work import Work
 from ebbtide.scheduler.ledger_records import Machine
+from ebbtide.scheduler.machine_costs import MachineCosts
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.place_gaps import GapJoiner
 from ebbtide.scheduler.place_picker import Picker
@@ -21,6 +22,7 @@ from ebbtide.scheduler.plan import ROUNDING, Stage, Wait
 from ebbtide.scheduler.supply import BARRED_REASON, Supply
 from ebbtide.scheduler.tenant import Tenant
 
+SHORT_SLACK_S = 15.0  # with less, a job that cannot catch up leaves machines that are slower than its first ones
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 MANY_RECOVERING = 2000  # workers. A pass that places so many does nothing else, since more are likely to follow.
@@ -31,13 +33,20 @@ class Placement:
     """One pass of placement. It changes the tenants' workers, and lists the jobs that must wait."""
 
     def __init__(
-        self, supply: Supply, occupancy: Occupancy, closed: dict[str, str], tenants: Sequence[Tenant], is_mixed: bool
+        self,
+        supply: Supply,
+        occupancy: Occupancy,
+        costs: MachineCosts,
+        closed: dict[str, str],
+        tenants: Sequence[Tenant],
+        is_mixed: bool,
     ) -> None:
         """`closed` gives the machines that are to be emptied, each with the reason. `is_mixed` is as in `Match`."""
         self.waits: list[Wait] = []
         self.queued = 0.0  # the cores that they wait for
         self.stranded = 0.0  # the part of those with no room anywhere, for a start, a recovery or a preemption
         self._supply, self._occupancy, self._closed, self._tenants = supply, occupancy, closed, tenants
+        self._costs = costs
         self.is_urgent = False  # jobs that have to leave a machine were not all reached
         self._effort, self._emptied = occupancy.effort, closed.keys() - supply.avoided().keys()
         # A new job waits for machines of its own only if they come soon. A mixed pool adds none while it has the cores.
@@ -103,9 +112,10 @@ class Placement:
         return False
 
     def _unfit(self, tenant: Tenant) -> set[str]:
-        """Those of a tenant's machines that are closed, or that it has barred."""
-        machines = tenant.workers.keys()
-        return (machines & self._closed.keys()) | (machines & tenant.demand.barred)
+        """Those of a tenant's machines that are closed, that it has barred, or that are making it late."""
+        machines, is_short = tenant.workers.keys(), tenant.demand.slack_s < SHORT_SLACK_S
+        slower = [m for m in machines if self._costs.is_too_slow(m, tenant)] if is_short else []
+        return (machines & self._closed.keys()).union(machines & tenant.demand.barred, slower)
 
     def _irreplaceable(self) -> list[Machine]:
         """The drained machines that a job may recover on, since it would otherwise wait for others to end."""
@@ -274,18 +284,21 @@ class Placement:
         supply, picker = self._supply, self._picker
         for machine in machines:
             count = tenant.workers[machine]
-            rooms = picker.rooms(tenant, count)
+            is_slower = machine not in self._closed and machine not in tenant.demand.barred
+            is_by_choice = is_slower or machine in self._emptied
+            barred = self._too_slow(tenant) if is_by_choice else None
+            rooms = picker.rooms(tenant, count, barred=barred)
             rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
                 rooms = self._rooms_to_run(tenant, count, wanted=False)
-            elif sum(rooms.values()) < count and not tenant.whole and machine in self._emptied:
-                rooms = picker.rooms(tenant, count, wanted=False)  # its cores are there, but in fractions
+            elif sum(rooms.values()) < count and not tenant.whole and is_by_choice:
+                rooms = picker.rooms(tenant, count, False, barred)  # its cores are there, but in fractions
             # Being split over more machines would slow such a job more than a slow machine does.
             if moves_whole := tenant.is_packed and machine in supply.slow and machine not in supply.barred:
                 rooms = {m: room for m, room in rooms.items() if m in tenant.workers or room >= count}
             lacking = count - sum(rooms.values())
             if lacking <= 0:
-                why = self._closed.get(machine, BARRED_REASON)
+                why = "it is slower than its others" if is_slower else self._closed.get(machine, BARRED_REASON)
                 tenant.reasons.append(f"it moves {count} of its workers off {machine}: {why}")
             elif supply.notice_left_s(machine) <= GIVE_UP_S and tenant.size - lacking >= _least(tenant):
                 tenant.reasons.append(
@@ -301,6 +314,12 @@ class Placement:
                 continue
             self._occupancy.shift(tenant, machine, -count)
             picker.take(tenant, count, rooms)
+
+    def _too_slow(self, tenant: Tenant) -> set[str]:
+        """The machines that a tenant is not moved to unless it must be."""
+        if tenant.sharing.has_spare_ranks:
+            return set(tenant.demand.barred)
+        return {m for m in self._occupancy.cores if self._costs.is_too_slow(m, tenant)}.union(tenant.demand.barred)
 
     def _wait(self, tenant: Tenant, workers: int, keep: int, size: int | None = None, what: str = "") -> float:
         """Lists a tenant as waiting for room for so many workers, and keeps room for `keep` of them from others.
