@@ -1,5 +1,7 @@
 # Changing work must not pass for a slow core
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 ## The problem
 
 On 4 cores [the demo's job](demo.md) took up to 1.22 times its fixed-size run, while the policy saw under 1. We recorded all of the gauge's input

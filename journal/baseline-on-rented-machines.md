@@ -1,5 +1,7 @@
 # Why baselines were too low on rented machines
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 ## The problem
 
 On twelve rented VMs, the fleet's baselines were 0.79 to 0.97 of `mpiexec`'s times. Jobs that were ahead took themselves for late, and claimed all their cores.

@@ -1,5 +1,7 @@
 # The baseline of a job that is spread, and has neighbours
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 ## The problem
 
 The baseline estimate adds up the timings of the blocks that each worker of a fixed-size run would hold, and takes the slowest

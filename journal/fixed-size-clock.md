@@ -1,5 +1,7 @@
 # One clock for the fixed-size time
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 ## The problem
 
 Every saving is paid from the slack that the baseline gives. It erred by -40 to +19% for programs, and by up to +341% for `krylov` in eight blocks a core. In a real

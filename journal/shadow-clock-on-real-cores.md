@@ -1,5 +1,7 @@
 # The shadow clock on real cores
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 ## The problem
 
 The shadow clock adds up block timings, so whatever slows a block looks like slack. Every test of it had used made-up

@@ -1,5 +1,7 @@
 # The shadow clock, and what must not look like slack
 
+Its corrections for neighbours, sizes and slow machines were replaced: see [the baseline on shared cores](baseline-on-shared-cores.md).
+
 **Problem.** The promise is about a run that never happens. The gauge adds up, phase by phase, the slowest worker that a
 fixed-size run would have had. Anything that slows blocks for another reason then looks like slack. Figures here are from
 made-up timings and simulation; real cores are another matter.

@@ -185,7 +185,7 @@ def main() -> None:
     parser.add_argument("--settings", nargs="+", choices=SETTINGS, default=SETTINGS)
     parser.add_argument("--workers", type=int, default=4, help="the fixed size, but for the public programs")
     parser.add_argument("--length", type=float, default=1.0, help="a factor on the iterations, but for those programs")
-    parser.add_argument("--built", type=Path, default=Path("build/programs"), help="keeps the public programs")
+    parser.add_argument("--built", type=Path, default=Path("build/baseline"), help="keeps the public programs")
     parser.add_argument("--runs", type=int, default=1)
     parser.add_argument("--json", type=Path, help="a file to which each run is added, as a line")
     options, runs = parser.parse_args(), []

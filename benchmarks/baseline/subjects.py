@@ -2,7 +2,7 @@
 
 import shutil
 import sys
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -18,10 +18,11 @@ FLEET = {"seismic": 30, "groundwater": 30, "wildfire": 40, "tokamak": 40, "oilfi
 HABITS = {"sleeps": 30, "writes": 30, "polls": 30, "spawns": 30}
 PUBLIC = RECIPES | {
     "droplet": Recipe("lmp -in droplet.in -log none -var steps 1200", uses_open_mpi=True),
+    "espresso": replace(RECIPES["espresso"], build=f"{RECIPES['espresso'].build}; sed -i s/nstep=4/nstep=20/ *.in"),
     "gromacs": Recipe(
         "gmx_mpi mdrun -s water.tpr -ntomp 1 -pin off -dlb no -notunepme",
-        """gmx -quiet solvate -cs spc216.gro -box 6 6 6 -o water.gro -p water.top
-        gmx -quiet grompp -f water.mdp -c water.gro -p water.top -o water.tpr""",
+        """gmx -quiet solvate -cs spc216.gro -box 6 6 6 -o water.gro -p water.top > made.log 2>&1
+        gmx -quiet grompp -f water.mdp -c water.gro -p water.top -o water.tpr >> made.log 2>&1""",
         uses_open_mpi=True,
     ),
 }

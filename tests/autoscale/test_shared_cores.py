@@ -43,7 +43,7 @@ def test_a_spread_job_is_held_to_the_mean_of_its_machines_and_deals_its_blocks_b
     solver.slow = SLOWNESS
     load = solver.run(100)
     assert load.baseline_s == pytest.approx(MEAN_SLOWNESS * solver.fixed_s, rel=0.002)
-    assert load.doubt_s < 0.03 * load.baseline_s
+    assert load.doubt_s == pytest.approx(0.06 * load.baseline_s, rel=0.1)  # mostly since speeds differ by 15%
     assert solver.last_s < 0.58  # 0.5 s if blocks could be divided, and 0.63 s with equal shares
 
 
@@ -79,6 +79,16 @@ def test_a_sharing_job_moves_only_the_blocks_of_the_workers_that_the_controller_
     solver.model.configure(solver.limits, rebalances=True, shares=False)
     solver.run(30)
     assert solver.rebalances
+
+
+@pytest.mark.parametrize(("per_machine", "floats", "moves"), [(8, False, True), (8, True, False), (4, True, True)])
+def test_ranks_that_float_on_whole_cores_move_only_to_even_out_machines(per_machine, floats, moves):
+    solver = Solver(
+        96, Limits(8, 1, 8), shape=lambda _: np.where(np.arange(96) < 24, 2.0, 1.0), per_machine=per_machine
+    )
+    solver.model.sampled_cores({}, floats)
+    solver.run(40)
+    assert bool(solver.rebalances) == moves
 
 
 def test_a_hot_spot_on_one_machine_is_still_work():
@@ -191,7 +201,7 @@ def test_real_speeds_are_forgotten_once_the_blocks_sleep():
     ("job", "doubt"),
     [
         ({}, 0.003),
-        ({"has_neighbours": True}, 0.02),
+        ({"has_neighbours": True}, 0.019),
         ({"blocks": 24}, 0.019),
         ({"blocks": 24, "work_s": lambda _: 0.08}, 0.108),
     ],

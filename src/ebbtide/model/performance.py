@@ -29,7 +29,7 @@ CALIBRATION = 8  # samples, before which the estimates of an iteration are rough
 LIBRARY_BYTES = 24 << 20  # of a program's rank is taken to be libraries and buffers, which it does not go through
 # What may be Ebbtide's doing in the ranks' processor time, and not work. See journal/baseline-on-shared-cores.md.
 SHARING_DOUBT = 0.015  # of the computing, where ranks take turns on cores or have neighbours
-BUS_DOUBT = 0.05  # of the part of it that follows the memory's speed, beside neighbours
+BUS_DOUBT = 0.02  # of the part of it that follows the memory's speed, beside neighbours
 TURN_DOUBT_S = 1.5e-4  # of each turn, in which a rank refills the caches that another has taken
 SPEED_DOUBT = 0.25  # of a correction for the machines' speeds, since no job feels them just as the probe does
 
@@ -117,7 +117,8 @@ class PerformanceModel:
     def sampled_cores(self, samples: Mapping[int, Sequence[core_losses.CoreSample]], floats: bool) -> None:
         """Takes the probe's runs in the coming iteration, by task, and whether its ranks were free to change cores."""
         assert self._layout
-        self._floats, by_machine = floats, defaultdict(list)
+        self._floats = self._repartitioner.floats = floats
+        by_machine = defaultdict(list)
         for task, own in samples.items():
             by_machine[self._layout.machines[task]].append(own)
         for by_worker in by_machine.values():
@@ -183,7 +184,7 @@ class PerformanceModel:
         # Only a collective makes all wait for the slowest core. A program's collectives are not seen, and are assumed.
         hides_slowest = self._floats and (timer.phases.count > 1 or self._is_program)
         self._core_losses_s = losses_s = timer.core_losses_s(seen, compute_s, hides_slowest)
-        doubt_s = self._doubt_s(layout, seen, compute_s) + core_losses.DOUBT * losses_s
+        doubt_s = self._doubt_s(layout, compute_s) + core_losses.DOUBT * losses_s
         state.baseline.add(count * fixed_s, count * (seen.serial_s + messages_s + losses_s), count * doubt_s)
         return doubted_s
 
@@ -262,7 +263,7 @@ class PerformanceModel:
 
     # The steps of `observe`.
 
-    def _doubt_s(self, layout: PartitionMap, seen: Sample, compute_s: float) -> float:
+    def _doubt_s(self, layout: PartitionMap, compute_s: float) -> float:
         """How much of an iteration's computing the fixed-size run may not have needed."""
         if not self._timer.machine_cores:
             return 0.0
@@ -270,7 +271,7 @@ class PerformanceModel:
         takes_turns = self._floats or blocks > min(layout.size, fixed)
         part = SHARING_DOUBT * (takes_turns or self._has_neighbours)
         part += BUS_DOUBT * self._state.speeds.memory_part * self._has_neighbours
-        part += SPEED_DOUBT * abs(seen.corrected_s / (seen.computed_s + TINY_S) - 1)
+        part += SPEED_DOUBT * self._timer.correction
         turns = self._usage.turns / layout.size * blocks / fixed * takes_turns  # of one core, at fixed size
         return min(part * compute_s + turns * TURN_DOUBT_S, compute_s / 2)
 

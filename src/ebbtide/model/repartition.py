@@ -36,8 +36,9 @@ class Repartitioner:
         self.neighbours = Neighbours(blocks)
         self.rebalances = True  # if false, every map divides the blocks evenly, whatever their weights
         # The kernel evens out a sharing job's ranks within each machine, and the controller evens out the machines by
-        # moving workers. So its workers get equal numbers of blocks.
+        # moving workers. So its workers get equal numbers of blocks. See journal/who-evens-the-load.md.
         self.shares = False
+        self.floats = False  # its ranks may run on any of its cores on their machine
         self.state_bytes = self.overhead_bytes = 0
         self._block_bytes = np.zeros(blocks)
         self._empty_bytes = np.zeros(blocks)  # the part of those that is not state
@@ -116,9 +117,8 @@ class Repartitioner:
             return None
         state, self._review_wanted = self._state, False
         machines = [layout.machines[task] for task in layout.tasks]
-        slowness = self._slowness(machines)
-        slowest = self._slowest(layout.ranks, slowness)
-        if slowest < best_share * slowness.min() * (1 + LEAST_GAIN):
+        slowest = self._slowest(layout.ranks, machines)
+        if slowest < best_share * self._slowness(machines).min() * (1 + LEAST_GAIN):
             return None
         assigned = self._assign(layout, layout.ranks, machines)
         gain = self._saved_s(layout, layout.ranks, assigned, machines) / (slowest * (state.work_s + TINY_S))
@@ -156,11 +156,11 @@ class Repartitioner:
 
         The overhead that was measured under `layout` is divided equally among its messages and its blocks.
         """
-        slowness, hosts = self._slowness(machines), _hosts(machines)
+        hosts = _hosts(machines)
         work_s, overhead_s = self._state.work_s + TINY_S, self._state.overhead_s.mean
         message_s = overhead_s / (messages(layout.ranks, layout.task_hosts, self.neighbours) + len(old))
         old_s, new_s = (
-            work_s * self._slowest(assigned, slowness) + message_s * messages(assigned, hosts, self.neighbours)
+            work_s * self._slowest(assigned, machines) + message_s * messages(assigned, hosts, self.neighbours)
             for assigned in (old, new)
         )
         return old_s - new_s
@@ -168,9 +168,15 @@ class Repartitioner:
     def _slowness(self, machines: list[str]) -> Floats:
         return self._state.speeds.slowness(machines)[0]
 
-    def _slowest(self, assigned: Owners, slowness: Floats) -> float:
-        """The busiest worker's expected part of the work."""
-        weights = self._weights.denoised()
+    def _slowest(self, assigned: Owners, machines: list[str]) -> float:
+        """The busiest worker's expected part of the work. Ranks that float make one machine's workers equally busy."""
+        weights, slowness = self._weights.denoised(), self._slowness(machines)
+        if self.floats:
+            hosts = _hosts(machines)
+            assigned, slowness = (
+                hosts[assigned].astype(np.int32),
+                np.bincount(hosts, slowness) / np.bincount(hosts) ** 2,
+            )
         loads, squares = np.bincount(assigned, weights), np.bincount(assigned, weights * weights)
         return expected_slowest(loads * slowness, squares * slowness**2, self._weights.noise) / len(weights)
 

@@ -90,6 +90,7 @@ class FixedSizeTimer:
     def __init__(self, state: ModelState, fixed_size: int) -> None:
         self.phases = Phases()
         self.machine_cores = 0  # 0 until a worker has said, and if the blocks sleep instead of computing
+        self.correction = 0.0  # by what part of itself the mean worker's time is corrected for its machine's speed
         self._state = state
         # Two rows of factors that take the machines' speeds out of each block's time: wholly, and as far as a
         # fixed-size run would not feel them. None if all machines are alike.
@@ -121,6 +122,7 @@ class FixedSizeTimer:
         needed = 1 if has_spare or not self.machine_cores else math.ceil(self.fixed_size / self.machine_cores)
         kept = math.log(needed) / math.log(len(layout.names)) if needed < len(layout.names) else 1.0
         factors = np.array([1 / slowness, luck**kept / slowness], np.float32)
+        self.correction = float(abs(factors[1] - 1).mean())
         self._factors = factors[:, layout.ranks] if abs(slowness - 1).max() > 1e-6 else None
 
     def follows_clock(self, layout: PartitionMap) -> bool:
