@@ -33,6 +33,8 @@ Medians of three alternating runs, in µs, on four pinned cores of a busy VM. A 
 | 32, 1 | 154, 67 | 156, 72 | 148, 60 |
 | 32, 2 | 269, 88 | 266, 100 | 375, 82 |
 
+OpenFOAM's `icoFoam`, with 8 ranks of 800 cells on the same four cores, took 3.5 s against 3.6 on one machine, and 5.8 against 7.5 on two. That includes [the changes to waits](waiting-on-shared-cores.md). Its residuals were the same.
+
 **Four ranks on cores of their own gain nothing for one number,** and `mpiexec` takes 0.9 µs. We had expected one round, in which all tell all, to halve it. That took 2.1 µs on one machine and 21 on two, since a
 sender's three messages leave one after another. So four ranks still make two rounds. A round is probably three cache lines that cross between cores.
 

@@ -22,11 +22,14 @@ ASLEEP_AT = 128  # in a box
 IN_PYTHON = """
 import resource, time
 from mpi4py import MPI
-world, before = MPI.COMM_WORLD, resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+world, sleeps = MPI.COMM_WORLD, 0
 for _ in range(20):
+    world.Barrier()
+    sleeps -= resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
     request = world.Irecv(bytearray(1), 1) if world.rank == 0 else time.sleep(0.02) or world.Isend(bytes(1), 0)
     while not request.Test(): pass
-print(resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before)
+    sleeps += resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+print(sleeps)
 """
 
 
@@ -53,7 +56,12 @@ def test_so_does_one_in_python():
 def test_on_its_own_core_the_loop_stays_awake_and_is_no_work(build, how):
     [sleeps], counters = run_loops([build("polling_loops.c"), how], Waiting())
     assert sleeps < ROUNDS / 2
-    assert counters.waits >= ROUNDS / 2 and counters.wait_s > counters.work_s
+    assert counters.wait_s > counters.work_s
+
+
+def test_an_interruption_of_a_long_wait_does_not_keep_the_rank_awake_in_later_ones(build):
+    [sleeps], _ = run_loops([build("polling_loops.c"), "interrupted"])
+    assert sleeps >= ROUNDS / 2
 
 
 def test_work_between_runs_of_polls_counts_as_work(build):

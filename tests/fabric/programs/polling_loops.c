@@ -33,6 +33,18 @@ static void await_message(void) {
         else MPI_Test(&request, &is_done, MPI_STATUS_IGNORE);
 }
 
+static void compute(double seconds) {
+    for (clock_t end = clock() + CLOCKS_PER_SEC * seconds; clock() < end;) continue;
+}
+
+/* As if by a long interrupt, well into the first wait. */
+static void await_with_an_interruption(void) {
+    double due = MPI_Wtime() + 0.25;
+    for (int is_there = 0; !is_there; MPI_Iprobe(1, 0, WORLD, &is_there, MPI_STATUS_IGNORE))
+        if (MPI_Wtime() > due) compute(0.0008), due += 1000;
+    MPI_Recv(NULL, 0, MPI_BYTE, 1, 0, WORLD, MPI_STATUS_IGNORE);
+}
+
 static void await_count(long wanted) {
     for (long seen = 0; seen < wanted;) {
         if (IS("fetch")) MPI_Fetch_and_op(NULL, &seen, MPI_LONG, 0, 0, MPI_NO_OP, window);
@@ -51,7 +63,7 @@ static void work(void) {
 static void sweep(void) {
     for (int piece = 0; piece < 20; piece++) {
         for (int poll = 0; poll < 40; poll++) MPI_Iprobe(1, 1, WORLD, &(int){0}, MPI_STATUS_IGNORE), MPI_Win_flush(0, window);
-        for (clock_t end = clock() + CLOCKS_PER_SEC / 2000; clock() < end;) continue;
+        compute(0.0005);
     }
 }
 
@@ -65,23 +77,27 @@ int main(int words, char** word) {
     *count = 0;
     MPI_Barrier(WORLD);
     MPI_Win_lock_all(0, window);
-    MPI_Barrier(WORLD); /* or rank 0 might wait for its lock until rank 1 has sent all */
     long slept = 0;
     for (int round = 1; round <= (IS("work") ? 3 : ROUNDS); round++) {
+        MPI_Barrier(WORLD); /* or rank 1 might get ahead, and leave nothing to wait for */
         long before = sleeps();
         if (IS("work")) {
-            if (!rank) work();
+            if (rank) MPI_Recv(NULL, 0, MPI_BYTE, 0, 1, WORLD, MPI_STATUS_IGNORE);
+            else work();
         } else if (IS("sweep")) {
             if (!rank) sweep();
+        } else if (!rank && IS("interrupted") && round == 1) {
+            await_with_an_interruption();
+            before = sleeps();
         } else if (!rank) {
             uses_window ? await_count(round) : await_message();
         } else {
-            usleep(20000);
+            usleep(IS("interrupted") && round == 1 ? 500000 : 20000);
             if (uses_window) MPI_Accumulate(&(long){1}, 1, MPI_LONG, 0, 0, 1, MPI_LONG, MPI_SUM, window), MPI_Win_flush(0, window);
             else MPI_Send(NULL, 0, MPI_BYTE, 0, 0, WORLD);
         }
         slept += sleeps() - before;
-        if (IS("work")) rank ? MPI_Recv(NULL, 0, MPI_BYTE, 0, 1, WORLD, MPI_STATUS_IGNORE) : MPI_Send(NULL, 0, MPI_BYTE, 1, 1, WORLD);
+        if (IS("work") && !rank) MPI_Send(NULL, 0, MPI_BYTE, 1, 1, WORLD);
     }
     if (!IS("work")) printf("%ld\n", slept);
     MPI_Barrier(WORLD);

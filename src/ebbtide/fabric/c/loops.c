@@ -11,6 +11,7 @@ enum {
     TIGHT_TURNS = 32,                /* in a row, with no message */
     TIGHT_TURN_NS = 2 * MICROSECOND, /* on average, outside this library; an interpreter needs about half of it */
     FIRST_SLACK_NS = 50 * MICROSECOND, MOST_SLACK_NS = 500 * MICROSECOND, /* for cold caches and for interrupts */
+    EXCUSED_PARTS = 50, /* of its sleep. A loop that has slept for long outlasts a longer interrupt */
     FIRST_TRUST_NS = SECOND,
     MOST_TRUST_PARTS = 10, /* of the rank's life */
     PENALTY = 1000,
@@ -42,11 +43,11 @@ void end_loop(void) {
     loop.slack_ns = FIRST_SLACK_NS;
 }
 
-bool fits_loop(int64_t cpu_ns) { return cpu_ns <= loop.slack_ns + TIGHT_TURN_NS; }
+bool fits_loop(int64_t cpu_ns) { return cpu_ns <= larger(loop.slack_ns, 0) + TIGHT_TURN_NS; }
 
 void note_loop_absence(int64_t cpu_ns) {
     loop.slack_ns = smaller(loop.slack_ns + TIGHT_TURN_NS - cpu_ns, MOST_SLACK_NS);
-    if (loop.slack_ns < 0) end_loop();
+    if (loop.slack_ns < (is_loop_tight() ? -loop.slept_ns / EXCUSED_PARTS : 0)) end_loop();
 }
 
 void note_loop_turn(int64_t wall_ns) {

@@ -67,7 +67,8 @@ static bool nap(int64_t nanoseconds, int64_t idle_ns, struct interest interest) 
     return has_moved || progress();
 }
 
-/* MPICH yields after every poll of a wait, even the one that ends it. That triples the switches between ranks. */
+/* MPICH yields after every poll of a wait, even the one that ends it. That triples the switches between ranks.
+ * On a shared core, a program that yields after every test would lose a slice each time, and never get to sleep. */
 EXPORT int sched_yield(void) {
     if (!skips_yield) {
         int64_t began_ns = now_ns();
@@ -134,7 +135,7 @@ static void take_turn(bool is_in_mpi) {
     struct absence absence = clock_enter();
     note_loop_absence(absence.cpu_ns);
     if (is_a_new_call || is_looping || (absence.was_work && !open_direct_receives)) end_wait(); /* a direct one is known */
-    skips_yield = is_in_mpi && !is_threaded && !test_depth;
+    skips_yield = is_in_mpi && !is_threaded && (!test_depth || settings.company == WITH_JOBS);
 
     /* Within a wait on a crowded core, each yield and each nap ends with a poll of the sockets. */
     bool is_fruitless = !has_news() && !(settings.company && wait_polls ? progress_within_machine() : progress());
