@@ -71,7 +71,7 @@ A rank may sleep for a second in one loop; or for twice its longest proven wait,
 
 The last row is the price. The tester's program on one core now takes 1.93 s, against 1.91 with a barrier.
 
-Three mistakes showed in tests. One long interrupt passed for the end of a loop, and barred sleep for minutes; a loop now outlasts one of a fiftieth of its sleep. A yield after every eighth poll cost a whole slice on a busy core, so the loop never lasted for the 32 polls that earn a sleep; a shared core now yields after 32, and skips the program's own yields between tests.
+Three mistakes showed in tests. One long interrupt passed for the end of a loop, and barred sleep for minutes; a loop now outlasts one of a fiftieth of its sleep. A yield after every eighth poll cost a whole slice on a busy core, so the loop never lasted for the 32 polls that earn a sleep; a shared core now yields only after 40, and skips the program's own yields between tests.
 And the rule that excuses a lone interrupt took 0.5 ms of work between two runs of polls for a wait; such a gap must now fit in what the loop has saved.
 
 **Not covered:** a loop that takes over 2 µs between polls only yields, and counts as computing. One that reads another rank's window sleeps only while that rank is outside MPI.

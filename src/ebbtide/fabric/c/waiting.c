@@ -13,6 +13,7 @@ enum {
     POLLS_BEFORE_NAP = 32, /* before the first, and again between any two */
     POLLS_A_YIELD = 64,    /* on a core of its own, a rank still lets its keeper and its worker in */
     TESTS_A_YIELD = 8,
+    TESTS_A_SHARED_REST = 40, /* more than make a loop tight, so a wait need not yield before its first nap */
     SHORTEST_NAP = 100 * MICROSECOND,
     SHORTEST_CROWDED_NAP = 5 * MILLISECOND, /* each waking takes the core and its cache from another rank */
     SHORTEST_NAP_WITHOUT_MPI = 50 * MILLISECOND, /* a message ends any nap, so short ones serve only MPI's own work */
@@ -26,6 +27,7 @@ static struct {
     int64_t polls_at_nap, lasted_ns;
     bool is_announced;
 } wait;
+static unsigned looping_polls; /* since the last that found anything */
 typedef void idle_callback(bool is_direct, int peer, uint64_t tag);
 static idle_callback* _Atomic on_idle;
 static PER_THREAD bool skips_yield, announces_idle;
@@ -97,15 +99,14 @@ static int64_t spin_ns(void) { return segment ? (int64_t)settings.spin_us * MICR
 
 /* These two follow a poll that found nothing, and return whether any byte has moved since. */
 static bool rest_in_a_loop(void) {
-    static unsigned turns;
     bool is_shared = settings.company == WITH_JOBS; /* where a yield may cost a whole slice, and put off the nap */
-    if (!settings.company || ++turns % (is_shared ? POLLS_BEFORE_NAP : TESTS_A_YIELD)) return false;
+    if (!settings.company || ++looping_polls % (is_shared ? TESTS_A_SHARED_REST : TESTS_A_YIELD)) return false;
     if (!is_shared || !is_loop_trusted()) return yield();
     if (loop_lasted_ns() < spin_ns()) return false;
-    int64_t began_ns = now_ns();
+    int64_t began_ns = now_ns(), nap_ns = nap_length_ns(loop_lasted_ns(), SHORTEST_CROWDED_NAP);
     /* The loop may end by itself, so the rank is never shown as idle for long enough to be taken for blocked. */
-    bool has_moved = nap(nap_length_ns(loop_lasted_ns(), SHORTEST_CROWDED_NAP), 1, (struct interest){0});
-    note_loop_sleep(now_ns() - began_ns);
+    bool has_moved = nap(nap_ns, 1, (struct interest){0});
+    note_loop_sleep(smaller(now_ns() - began_ns, nap_ns)); /* the rest was a wait for a core */
     return has_moved;
 }
 
@@ -151,6 +152,7 @@ static void take_turn(bool is_in_mpi) {
     if (!(was_fruitless = is_fruitless)) {
         end_wait();
         note_loop_news();
+        looping_polls = 0;
     } else if (is_looping) {
         note_loop_turn(wall_ns);
     }
