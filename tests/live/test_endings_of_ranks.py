@@ -117,3 +117,27 @@ def test_a_job_that_cannot_be_saved_is_not_stopped_unasked(cluster, tmp_path, mo
         client.resume(job)
         assert client.wait(job, 120).rollbacks == 0
         assert client.digest(job) == ebbtide.run(swell.Swell, 1000).digest
+
+
+CHATTY = """
+import time, ebbtide
+class Job(ebbtide.Job):
+    blocks = 2
+    def setup(self, block): return {}
+    def step(self, block, state):
+        for line in range(0 if block.index else 8):
+            print("line", line, flush=True)
+            time.sleep(0.001)
+        block.allreduce(0)
+        if block.index: raise ValueError("diverged")
+        time.sleep(100)
+"""
+
+
+def test_a_failure_keeps_the_lines_that_another_workers_rank_has_only_just_printed(client, tmp_path):
+    """That rank's stream is resting between two reads."""
+    (tmp_path / "chatty.py").write_text(CHATTY)
+    for _ in range(3):
+        job = client.wait(client.submit(f"{tmp_path}/chatty.py:Job", workers=2).id, 200)
+        printed = b"".join(line.data for line in client.logs(job.id) if line.rank == 0)
+        assert (job.state, printed) == ("failed", b"".join(b"line %d\n" % line for line in range(8)))
