@@ -7,7 +7,6 @@ baseline          the estimate of the fixed-size time beside `mpiexec`, at other
 resize            what resizes, iterations and checkpoints cost, on one host or across slow links
 messages          the ranks' message library beside `mpiexec`
 programs          public MPI programs under faults; `programs.timing` times them beside `mpiexec`
-sharing           the bill and the stretch of real jobs on one machine's shared cores, against `mpiexec`
 small_job         what a job that computes nothing costs
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
@@ -15,7 +14,7 @@ copies            what fast copies cost, and what a dead machine costs, on any c
 controller_scale  the controller under hundreds of jobs and a thousand machines
 stores            the stores' speed, and moving a large array into and out of a job
 snapshots         what tracing costs a rank, and each part of saving and restoring it
-quiet             checks of claims, bills and resizes in real time, which need four quiet cores
+quiet             checks of bills and resizes in real time, which need four quiet cores
 yardstick         scores a report of `simulate` or `replay`, with no code of Ebbtide's
 real_replay       scores a replay of real compute against runs under `mpiexec`
 """

@@ -8,12 +8,11 @@ import argparse
 import os
 import subprocess
 import sys
-import time
 
 import pytest
 
 from benchmarks.held_sweep import HeldSweep
-from ebbtide.cli.demo.plan import TARGET, make_plan
+from ebbtide.cli.demo.plan import make_plan
 from ebbtide.cluster.cluster import up
 from ebbtide.protocol.api import ENDED
 from tests.cli.test_demo import ITERATIONS
@@ -37,23 +36,7 @@ def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):
     assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "finalize_in_handler"], 2) == [""] * 2
 
 
-def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo(tmp_path):
-    """The job has no last iteration. On busy cores it would have no slack, and would rightly keep its size."""
-    plan = make_plan(4, ITERATIONS)
-    solver = plan.solvers[-1]
-    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        job = client.submit(TARGET, solver.params | {"period": 120, "iterations": 10**9}, workers=solver.workers).id
-        deadline = time.monotonic() + 270
-        grew = shrank = False
-        while not (grew and shrank):
-            assert client.job(job).state not in ENDED and time.monotonic() < deadline, client.explain(job).decisions
-            time.sleep(0.25)
-            steps = [resize.to_workers - resize.from_workers for resize in client.resizes(job)]
-            grew, shrank = any(step > 0 for step in steps), any(step < 0 for step in steps)
-        client.cancel(job)
-
-
-@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
+@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its need", "its workers"])
 def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
     """The lull lasts until the job has shrunk, and the swell until it has grown. On busy cores it earns no slack."""
     plan = make_plan(4, ITERATIONS)

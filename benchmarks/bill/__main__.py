@@ -29,10 +29,10 @@ from benchmarks.bill import references, uneven
 from benchmarks.bill.cases import Case
 from benchmarks.bill.mixes import MIXES, cores_of
 from benchmarks.bill.on_cluster import run_fleet
+from benchmarks.bill.programs import Reference
 from benchmarks.bill.records import Run
 from benchmarks.bill.report import report
 from benchmarks.common import make_parser, temporary_cluster
-from benchmarks.sharing.programs import Reference
 from ebbtide.cloud.simulated.runner import divide_cpus
 from ebbtide.cluster import CloudConfig
 

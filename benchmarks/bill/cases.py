@@ -9,11 +9,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from benchmarks.bill.mixes import Entry
+from benchmarks.bill.programs import PROGRAMS, differences
 from benchmarks.fleet.references import HERE as FLEET
 from benchmarks.fleet.references import TOLERANCE
 from benchmarks.programs import outcomes
 from benchmarks.programs.recipes import Recipe, build
-from benchmarks.sharing.programs import PROGRAMS, differences
 from ebbtide.client import Client
 from ebbtide.client.submission import JobConfig
 

@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 from statistics import fmean
 
 from benchmarks.bill.cases import Case
+from benchmarks.bill.programs import Reference
 from benchmarks.bill.records import FleetRun, JobRun
 from benchmarks.bill.usage import Usage
 from benchmarks.fleet.run import read_statement
-from benchmarks.sharing.programs import Reference
 from ebbtide.client import Client
 from ebbtide.cluster import Cluster
 from ebbtide.protocol import api

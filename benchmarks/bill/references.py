@@ -8,7 +8,7 @@ from pathlib import Path
 
 from benchmarks.bill.cases import Case, pilot
 from benchmarks.bill.mixes import Lane, width_of
-from benchmarks.sharing.programs import Reference, under_mpiexec
+from benchmarks.bill.programs import Reference, under_mpiexec
 
 
 def time_lanes(lanes: list[list[Case]], is_reversed: bool = False) -> dict[str, Reference]:

@@ -59,10 +59,10 @@ async def read_statement(cluster: Cluster) -> Statement:
 def show(elapsed_s: float, jobs: list[api.JobStatus], machines: list[api.MachineView], billed: int) -> None:
     print(f"\n{elapsed_s / 60:.1f} min: {len(machines)} machines held, {billed} machine-minutes billed")
     for job in jobs:
-        claim = "own" if job.claim is None else f"{job.claim:.1f}"
+        need = "own" if job.claim is None else f"{job.claim:.1f}"
         print(
             f"  {job.name:12} {job.state:10} iteration {job.iteration:4}/{job.spec.params['iterations']:<4} "
-            f"{job.workers:2} workers on {len(job.machines)}  claim {claim:>4}  "
+            f"{job.workers:2} workers on {len(job.machines)}  needs {need:>4}  "
             f"slack {job.slack_s or 0:4.0f} s  time {job.time_s:4.0f} s  baseline {job.shadow_s:4.0f} s  "
             f"{job.resizes} resizes  {job.error or job.late or job.save_trouble or ''}",
             flush=True,

@@ -105,7 +105,7 @@ class Table:
                     pass
                 run = checked_run(client, job, trial)
             steady = [one for one in run[iterations // 2 :] if not one.moved]
-            cores = "whole cores" if status.claim is None else f"a claim of {status.claim:.0f} cores"
+            cores = "whole cores" if status.claim is None else f"a need of {status.claim:.0f} shared cores"
             what = f"{workers} workers on {len(status.machines)} machines, {cores}"
             cpu_ms = median(one.cpu_s for one in steady) * 1e3
             show(what, [one.overhead_s for one in steady], f"; a rank's CPU {cpu_ms:.1f}")

@@ -1,1 +1,0 @@
-"""Jobs that share the cores of one machine, against `mpiexec`."""
