@@ -3,6 +3,7 @@
 import csv
 import io
 import json
+import re
 import subprocess
 import sys
 from pathlib import Path
@@ -77,7 +78,8 @@ def test_a_running_job_is_scaled_pinned_limited_and_suspended(ebbtide, tmp_path)
     assert "pinned" in ebbtide("explain", job)
 
     machine = next(iter(status()["machines"]))
-    assert machine in ebbtide("machines")
+    eventually(lambda: re.search(rf"{machine} .* \d+% ", ebbtide("machines")))
+    assert re.search(rf"Busy.*{machine} \d+%", ebbtide("pool"))
     ebbtide("drain", machine, "--wait")
     assert machine not in status()["machines"]
 

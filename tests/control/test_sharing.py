@@ -15,8 +15,9 @@ from tests.control.world import SLOTS, World
 class Told:
     rebalances = True
 
-    def __init__(self, workers: int, need: float | None) -> None:
-        self._recommendation = Recommendation(workers, "as told", sharing=Sharing(need, need, need) if need else None)
+    def __init__(self, workers: int, need: float | None, **figures: float) -> None:
+        sharing = Sharing(need, need, need) if need else None
+        self._recommendation = Recommendation(workers, "as told", sharing=sharing, **figures)
 
     def decide(self, load: Load, situation: Situation) -> Recommendation:
         return self._recommendation
@@ -125,3 +126,30 @@ def test_the_series_has_the_need_and_an_older_sample_without_one_is_read(world: 
     assert sample.claim == 2.5
     old = {field: value for field, value in msgspec.structs.asdict(sample).items() if field != "claim"}
     assert msgspec.msgpack.decode(msgspec.msgpack.encode(old), type=api.Sample).claim is None
+
+
+def test_a_machine_shows_how_busy_it_has_lately_been_whatever_its_jobs_need(world: World) -> None:
+    job = world.start(4, policy="adaptive")
+    ask(world, job, 4, 2.0)
+    for busy in (0.25, 0.75):
+        world.coordinator(job).busy = busy
+        world.run(60)
+        (machine,) = finish(views.machines(world.core))
+        assert (machine.claimed, machine.busy) == pytest.approx((2.0, 4 * busy / SLOTS), rel=0.02)
+        assert finish(views.fleet(world.core, world.now)).slots_busy == pytest.approx(4 * busy, rel=0.02)
+
+
+@pytest.mark.parametrize(
+    ("load", "growing", "shrinking"),
+    [
+        (0.95, "is above the upper threshold, 0.90, so workers move", "is not below the lower threshold, 0.80"),
+        (0.85, "is not above the upper threshold, 0.90", "is not below the lower threshold, 0.80"),
+        (0.5, "is not above the upper threshold, 0.90", "is below the lower threshold, 0.80, so a machine is emptied"),
+    ],
+)
+def test_a_sharing_job_is_explained_by_its_machines_load_even_at_its_limits(world, load, growing, shrinking) -> None:
+    job = world.start(4, least=4, most=4, policy="adaptive")
+    world.core.jobs[job].sizing.policy = Told(4, 2.0, load=load, upper=0.9, lower=0.8)
+    world.run(5)
+    why = views.explanation(world.core, world.now, world.core.jobs[job], [])
+    assert f"{load:.2f}, {growing}" in why.not_growing and f"{load:.2f}, {shrinking}" in why.not_shrinking

@@ -105,6 +105,17 @@ def test_no_figure_name_or_reason_is_cut_off(page, shared_cluster, width):
     assert page.evaluate("document.documentElement.scrollWidth") <= width
 
 
+def test_a_machine_is_filled_as_far_as_it_is_busy(page, shared_cluster):
+    replies = made_up(jobs=1, machines=2)
+    replies["machines"][0] = structs.replace(replies["machines"][0], state="up", claimed=4.0, busy=0.75)
+    serve(page, replies)
+    open_page(page, shared_cluster)
+    measured, unmeasured = page.locator(".machines i").nth(0), page.locator(".machines i").nth(1)
+    expect(measured).to_have_attribute("title", re.compile(r"up, 75% busy\n4\.0 of 16 cores are needed"))
+    expect(measured).to_have_css("--used", "75%")
+    expect(unmeasured).not_to_have_attribute("title", re.compile("busy"))
+
+
 def test_an_ended_job_that_was_late_says_so(page, shared_cluster):
     replies, late = made_up(jobs=1, machines=40), "late: 1.31 times its fixed-size time"
     replies["jobs"] = [structs.replace(replies["jobs"][0], id="j-ended", state="completed", late=late)]

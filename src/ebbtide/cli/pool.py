@@ -19,6 +19,7 @@ from ebbtide.protocol import api
 
 _UNIT_S = {"s": 1, "m": 60, "h": 3600, "d": 86400, "w": 604800}
 _PERIOD_S = {"hour": 3600, "day": 86400}
+_NAMED_AT_EACH_END = 4
 
 
 @click.command()
@@ -30,7 +31,7 @@ def machines(client: Client, as_json: bool) -> None:
     if as_json:
         return output.print_json(held)
     output.print_table(
-        ["ID", "STATE", "HOST", ">WORKERS", ">CLAIMED", ">AGE", "JOBS", "REASON"],
+        ["ID", "STATE", "HOST", ">WORKERS", ">NEEDED", ">BUSY", ">AGE", "JOBS", "REASON"],
         (
             [
                 machine.id,
@@ -38,6 +39,7 @@ def machines(client: Client, as_json: bool) -> None:
                 machine.host,
                 machine.used,
                 f"{machine.claimed:.1f}/{machine.slots}",
+                None if machine.busy is None else f"{machine.busy:.0%}",
                 output.age(machine.launched_at),
                 ",".join(f"{job}({workers})" for job, workers in machine.jobs.items()) or None,
                 machine.reason,
@@ -99,7 +101,8 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
             ("Asked for", f"{fleet.queued_machines} more, in the cloud's queue" if fleet.queued_machines else None),
             ("Cap", output.count(fleet.limits.max_machines, "machine")),
             ("Floor", f"as many free slots as {output.count(fleet.limits.spare_machines, 'spare machine')}"),
-            ("Slots", f"{fleet.slots_used} of {fleet.slots} cores are claimed"),
+            ("Slots", f"jobs need {fleet.slots_used} of {fleet.slots} cores, and {fleet.slots_busy:.0f} are busy"),
+            ("Busy", _busy_shares(client.machines())),
             ("Jobs", f"{fleet.unfinished} unfinished, {fleet.waiting} waiting to start or grow"),
             ("Boot", output.duration(fleet.boot_s)),
             ("Trouble", fleet.trouble),
@@ -107,6 +110,15 @@ def pool(client: Client, max_machines: int | None, spare_machines: int | None, a
             ("At fixed size", f"about {fleet.fixed_machine_minutes:.0f}, with jobs packed on whole cores"),
         ]
     )
+
+
+def _busy_shares(held: list[api.MachineView]) -> str:
+    """The busiest machine comes first. Of many, only those at either end are named."""
+    measured = sorted(((machine.busy, machine.id) for machine in held if machine.busy is not None), reverse=True)
+    shares = [f"{name} {busy:.0%}" for busy, name in measured]
+    if len(shares) > 2 * _NAMED_AT_EACH_END:
+        shares[_NAMED_AT_EACH_END:-_NAMED_AT_EACH_END] = ["..."]
+    return ", ".join(shares)
 
 
 class When(click.ParamType[float]):

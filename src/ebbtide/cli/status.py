@@ -131,9 +131,16 @@ def _priority(job: api.JobSummary) -> str | None:
 
 def _cores(job: api.JobSummary) -> str | None:
     if job.claim is not None:
-        return f"{job.claim:.1f} guaranteed, shared by its workers; it may borrow idle ones"
+        return f"it needs {job.claim:.1f} to keep pace; it shares them with other jobs, and may use any that are idle"
     each = job.width if job.width > 1 else "one"
     return f"{job.workers * job.width}, {each} for each worker" if job.workers else None
+
+
+def _load(job: api.JobSummary) -> str | None:
+    if not job.load:  # it has not been measured
+        return None
+    figures = f"{job.load:.2f} (lower threshold {output.number(job.lower)}, upper {output.number(job.upper)})"
+    return figures if job.claim is None else f"{figures}: the share of its machines that their jobs need to keep pace"
 
 
 def _needs(spec: JobSpec) -> str:
@@ -153,7 +160,6 @@ def _parameters(spec: JobSpec) -> str:
 
 def _print_status(job: api.JobStatus) -> None:
     limits, request = job.limits, job.request
-    thresholds = f"lower threshold {output.number(job.lower)}, upper {output.number(job.upper)}"
     pinned = "" if job.pinned is None else f", pinned at {job.pinned}"
     slowed = f"every {job.slowed_save_s:.0f} s, as the checkpoint store's room allows" if job.slowed_save_s else None
     baseline = f"its fixed-size time is estimated at {output.duration(job.shadow_s)}"
@@ -193,7 +199,7 @@ def _print_status(job: api.JobStatus) -> None:
             ),
             ("Saving", f"delayed: {job.save_trouble}" if job.save_trouble else slowed),
             ("Fast copies", job.copy_trouble and f"none, so a crash may lose all unsaved work: {job.copy_trouble}"),
-            ("Load", None if job.load is None else f"{job.load:.2f} ({thresholds})"),
+            ("Load", _load(job)),
             ("Slack", None if job.slack_s is None else output.duration(job.slack_s)),
             ("Changes", f"{job.resizes} (resizes and moves), {output.count(job.rollbacks, 'rollback')}"),
             ("Submitted", output.moment(job.submitted_at)),

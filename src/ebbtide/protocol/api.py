@@ -146,6 +146,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     pinned: int | None
     iteration: int  # whole iterations done
     saved: int | None  # of which this many are durable
+    # If it has a `claim`, the load and the thresholds are its machines': the share of them that their jobs need.
     load: float | None  # None once it is suspended or has ended, and likewise the next three
     upper: float | None
     lower: float | None
@@ -161,7 +162,7 @@ class JobSummary(Struct, frozen=True, kw_only=True):
     time_s: float = 0.0  # from its first workers until its result is stored, less suspensions, in policy time
     late: str | None = None  # a sentence with the cause, if it is late, will be, or was when it stopped
     stored_bytes: int | None = None  # in the checkpoint store; None until it has been measured
-    claim: float | None = None  # the cores that it is guaranteed, if it shares them; None if each worker has its own
+    claim: float | None = None  # the shared cores that it needs to keep pace; None if each worker has its own
     width: int = 1  # the slots that each of its workers takes, for its threads or its memory
     how_to_resume: str | None = None  # if it has failed, or is cancelled or suspended: what is saved, and the command
     exit_status: int | None = None  # of a program that has ended, as `mpiexec` gives it. Any but 0 fails the job
@@ -469,8 +470,9 @@ class MachineView(Struct, frozen=True):
     draining: bool
     reason: str
     arithmetic: dict[str, str] = {}  # its fingerprint
-    claimed: float = 0.0  # the cores that its workers are guaranteed, with each job's claim divided evenly
+    claimed: float = 0.0  # the cores that its workers need, with each job's `claim` divided evenly
     copies_bytes: int = 0  # the memory that jobs' fast copies take on it
+    busy: float | None = None  # the measured share of its cores that was lately in use; whole cores always are
 
 
 HostState = Literal["free", "held", "leaving", "left", "silent", "unfit"]
@@ -540,10 +542,10 @@ class User(Struct, frozen=True):
 
     name: str
     role: UserRole
-    max_cores: int | None  # the quota: the most that the user's jobs are guaranteed together
+    max_cores: int | None  # the quota: the most that the user's jobs may hold or need together
     is_revoked: bool
     jobs: int  # unfinished ones
-    cores: float  # that they are guaranteed now
+    cores: float  # that they hold or need now
 
 
 class Credential(Struct, frozen=True):
@@ -592,7 +594,7 @@ class FleetSample(Struct, frozen=True, kw_only=True):
     machines: int  # held, booting ones included
     booting: int
     spare: int  # up and empty
-    slots_used: int  # the cores that jobs are guaranteed
+    slots_used: int  # the cores that jobs keep whole, or need to keep pace
     machine_minutes: float  # billed so far
     fixed_machine_minutes: float  # the same work at fixed size, under a scheduler that packs whole cores
 
@@ -604,6 +606,7 @@ class Fleet(FleetSample, frozen=True, kw_only=True):
     limits: PoolLimits
     draining: int
     slots: int
+    slots_busy: float = 0.0  # of those, by their machines' `busy`
     boot_s: float
     trouble: str | None  # why launches are held back
     queue: list[JobSummary]  # jobs that wait to start or to grow

@@ -1,5 +1,6 @@
 """What each machine's agent has been told to run, and what it says that it runs."""
 
+import math
 import statistics
 from collections import deque
 from collections.abc import Callable, Container, Mapping
@@ -17,6 +18,7 @@ from ebbtide.transport.sockets import join_address
 TaskKey = tuple[str, int]  # a job's full id, and the number of one of its tasks
 _TROUBLE_CHARS = 500
 _RETIRED_KEPT = 16
+_BUSY_MEMORY_S = 10.0  # in real seconds
 
 
 @dataclass(slots=True)
@@ -29,8 +31,15 @@ class Agent:
     tasks: list[TaskStatus] = field(default_factory=list)
     status: dict[TaskKey, TaskStatus] = field(default_factory=dict)
     launch_specs: list[str] | None = None  # the jobs whose launch specs it has; None until it reports to this leader
+    busy: float | None = None  # a moving average of the share of its cores' time that was not idle
     keepers: dict[str, int] = field(default_factory=dict)  # this and the rest are as in `MachineReport`
     kept_bytes: int = 0
+
+    def add_times(self, slots: int, core_s: float, idle_s: float) -> None:
+        """Takes the core-seconds, all and idle, between two reports."""
+        if core_s > 0:
+            busy, kept = min(max(1 - idle_s / core_s, 0.0), 1.0), math.exp(-core_s / slots / _BUSY_MEMORY_S)
+            self.busy = busy if self.busy is None else kept * self.busy + (1 - kept) * busy
 
 
 class Agents:
@@ -145,6 +154,7 @@ class Agents:
         retired = [*known.record.retired, known.record.incarnation][-_RETIRED_KEPT:] if known else []
         record = AgentRecord(report.incarnation, report.host, retired)
         self.known[report.machine] = Agent(record)
+        self.times.pop(report.machine, None)  # the new one counts from 0
         self._outbox.write_last(f"agents/{report.machine}", record)
         self._outbox.note("agent", machine=report.machine, incarnation=report.incarnation)
         return known is not None
@@ -153,6 +163,8 @@ class Agents:
         """Returns the statuses that have changed."""
         agent = self.known[report.machine]
         agent.serial, agent.trouble = report.serial, report.trouble[:_TROUBLE_CHARS]
+        if before_s := self.times.get(report.machine):
+            agent.add_times(report.slots, report.core_s - before_s[0], report.idle_s - before_s[1])
         self.times[report.machine] = report.core_s, report.idle_s
         if report.launch_specs != agent.launch_specs:
             # Orders need rebuilding only if the launch specs that go with them would differ.

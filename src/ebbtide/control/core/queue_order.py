@@ -22,7 +22,7 @@ _FORGOTTEN_CORES = 1e-9
 
 
 class RecentUse:
-    """The mean of the cores that each owner has been guaranteed, in which the past counts half for each half-life."""
+    """The mean of the cores that each owner has held or needed, in which the past counts half for each half-life."""
 
     def __init__(self, outbox: Outbox, record: UseRecord, half_life_s: float) -> None:
         self._outbox, self._record, self._half_life_s = outbox, record, half_life_s

@@ -11,6 +11,7 @@ from typing import Literal, TypeVar
 from msgspec import structs
 
 from ebbtide.arithmetic.fingerprint import parts, without
+from ebbtide.autoscale.policy import Recommendation
 from ebbtide.base.job_ids import plain_id
 from ebbtide.base.work import Work, each
 from ebbtide.control.core import summaries
@@ -155,7 +156,12 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         arithmetic=parts(known.arithmetic),
         claimed=sum(workers * core.jobs[job].tasks.share for job, workers in jobs.items()),
         copies_bytes=agent.kept_bytes if (agent := core.agents.known.get(known.id)) else 0,
+        busy=None if is_silent else _busy(core, known.id),
     )
+
+
+def _busy(core: Controller, machine: str) -> float | None:
+    return agent.busy if (agent := core.agents.known.get(machine)) else None
 
 
 def machines(core: Controller) -> Work[list[api.MachineView]]:
@@ -205,7 +211,7 @@ def fleet(
             )
         )
     )
-    sample = core.fleet_sample(now)
+    sample, serving = core.fleet_sample(now), [ledger.machines[machine] for machine in core.machines.serving()]
     unjudged = core.accounts.unjudged_minutes(now, core.jobs.values()) + core.archiver.totals.unjudged_minutes
     return api.Fleet(
         **structs.asdict(sample),
@@ -213,7 +219,8 @@ def fleet(
         limits=core.machines.limits,
         draining=len(by_state[State.DRAINING]),
         queued_machines=len(by_state[State.QUEUED]),
-        slots=sum(ledger.machines[machine].slots for machine in core.machines.serving()),
+        slots=sum(known.slots for known in serving),
+        slots_busy=sum(known.slots * (_busy(core, known.id) or 0.0) for known in serving),
         boot_s=ledger.boot_s,
         trouble=ledger.trouble(at),
         queue=[shown[job] for job in queue],
@@ -256,6 +263,8 @@ def _why_not(job: Job, grow: bool) -> str:
         return f"it wants {job.wanted} workers: {summaries.obstacle(job) or 'the allocator has yet to answer'}"
     if record.pinned:
         return f"it is pinned at {record.pinned} workers"
+    if advice and advice.sharing and advice.load and job.tasks.record.need is not None:
+        return _what_load_leads_to(advice, grow)
     if size >= record.limits.max_workers if grow else size <= record.limits.min_workers:
         return f"it is at its {'maximum' if grow else 'minimum'} of {size} workers"
     if advice is None:
@@ -266,3 +275,16 @@ def _why_not(job: Job, grow: bool) -> str:
         f"load {advice.load:.2f} is {side} the {name} threshold {threshold:.2f}, with {advice.slack_s:.1f} s of slack"
     )
     return f"{figures}; {job.spec.policy} says: {advice.reason}"
+
+
+def _what_load_leads_to(advice: Recommendation, grow: bool) -> str:
+    """For a job that shares cores. It keeps its workers, and it is the machines under it that come and go."""
+    load = f"its machines' load, {advice.load:.2f}, is"
+    if grow and advice.load > advice.upper:
+        then = "workers move to machines with room, and one is launched if there is none"
+        return f"{load} above the upper threshold, {advice.upper:.2f}, so {then}"
+    if grow:
+        return f"{load} not above the upper threshold, {advice.upper:.2f}, so it has enough room to keep pace"
+    if advice.load < advice.lower:
+        return f"{load} below the lower threshold, {advice.lower:.2f}, so a machine is emptied if the others have room"
+    return f"{load} not below the lower threshold, {advice.lower:.2f}, so it has no machine to spare"

@@ -5,7 +5,7 @@ const FIRST_ROWS = 50;
 const MOST_ENDED = 1000; // the newest of those that match the filter
 const SLOW_EVERY_MS = 5000; // for the lists that grow with the cluster's age
 const MS_A_MACHINE = 5; // between fetches of the list of machines, so that a large pool costs the controller no more
-const MACHINE_KINDS = { busy: "in use", spare: "spare", booting: "queued or booting", draining: "draining or leaving" };
+const MACHINE_KINDS = { busy: "in use, filled as far as it is busy", spare: "spare", booting: "queued or booting", draining: "draining or leaving" };
 
 function machineKind(machine) {
   if (machine.draining || machine.state === "releasing") return "draining";
@@ -111,7 +111,7 @@ class FleetView {
     const whyNoSaving = fleet.is_too_short ? "most jobs are too short for a verdict" : "no job has started";
     const tiles = [
       ["Machines held", number(fleet.machines), `${number(fleet.booting)} booting, ${number(fleet.spare)} spare, cap ${number(fleet.limits.max_machines)}`],
-      ["Cores claimed", number(fleet.slots_used), fleet.slots ? `${number((100 * fleet.slots_used) / fleet.slots)}% of ${count(fleet.slots, "core")}` : "no machines are up"],
+      ["Cores needed", number(fleet.slots_used), fleet.slots ? `of ${number(fleet.slots)}, to keep pace; ${number((100 * fleet.slots_busy) / fleet.slots)}% are busy` : "no machines are up"],
       ["Jobs running", number(fleet.running), `${number(fleet.waiting)} waiting to start or grow`],
       ["Billed", number(fleet.machine_minutes), "machine-minutes" + (speed === 1 ? "" : " of cloud time") + ", for the whole pool"],
       [
@@ -148,10 +148,12 @@ class FleetView {
     machines.forEach((machine, index) => {
       const cell = this.cells.children[index] ?? this.cells.appendChild(h("i"));
       const jobs = Object.entries(machine.jobs).map(([job, workers]) => `${job}: ${count(workers, "worker")}`);
-      const title = [`${machine.id}: ${machine.state}, ${count(machine.used, "worker")} on ${number(machine.claimed, 1)} of ${machine.slots} cores`, ...jobs, machine.reason].join("\n").trim();
+      const busy = machine.busy === null ? "" : `, ${number(100 * machine.busy)}% busy`;
+      const needed = `${number(machine.claimed, 1)} of ${machine.slots} cores are needed, by ${count(machine.used, "worker")}`;
+      const title = [`${machine.id}: ${machine.state}${busy}`, needed, ...jobs, machine.reason].join("\n").trim();
       const kind = `machine ${machineKind(machine)}`;
       if (cell.title !== title || cell.className !== kind) {
-        fill(cell, { title, class: kind, style: { "--used": `${Math.min((100 * machine.claimed) / (machine.slots || 1), 100)}%` } }, []);
+        fill(cell, { title, class: kind, style: { "--used": `${100 * machine.busy}%` } }, []);
       }
     });
   }

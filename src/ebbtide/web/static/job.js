@@ -1,6 +1,9 @@
 // One job: its load between the two thresholds, its size and slack, and its saves and rollbacks.
 "use strict";
 
+const LOAD_ON_WHOLE_CORES = "it grows above the upper threshold, and shrinks below the lower";
+const LOAD_ON_SHARED_CORES = "the share of its machines that their jobs need; above the upper threshold they get more room, and below the lower a machine is emptied";
+
 class JobView {
   constructor(api, id) {
     this.api = (part, job = id) => api(`jobs/${encodeURIComponent(job)}/${part}`);
@@ -11,6 +14,7 @@ class JobView {
     this.tiles = h("div", { class: "tiles" });
     this.why = h("dl", { class: "why" });
     this.load = new Chart({ label: "Load and thresholds over time", digits: 2, band: [1, 2] });
+    this.loadNote = h("span");
     this.size = new Chart({ label: "Workers and cores over time" });
     this.slack = new Chart({ label: "Slack over time", height: 150, digits: 1, unit: " s" });
     this.saves = new Chart({ label: "Iterations done and saved over time", height: 150 });
@@ -36,8 +40,8 @@ class JobView {
       this.clocks,
       h(
         "div", { class: "pair" },
-        card("Load", "it grows above the upper threshold, and shrinks below the lower", this.load.node),
-        card("Size", "workers, and the cores that they are guaranteed", this.size.node),
+        card("Load", this.loadNote, this.load.node),
+        card("Size", "workers, and the cores that they need", this.size.node),
         card("Slack", "seconds to spare against the promised time", this.slack.node),
         card("Saves and rollbacks", "iterations; a red line marks a rollback", this.saves.node),
       ),
@@ -85,6 +89,7 @@ class JobView {
     redraw(this.resume, resume, () => resume ?? "");
     const answers = [["Size", why.size], ["Growing", why.not_growing], ["Shrinking", why.not_shrinking]].filter(([, text]) => text);
     redraw(this.why, answers, () => answers.flatMap(([term, text]) => [h("dt", {}, term), h("dd", {}, text)]));
+    this.loadNote.textContent = job.claim === null ? LOAD_ON_WHOLE_CORES : LOAD_ON_SHARED_CORES;
     this.showTiles(job);
     this.showCharts(job, series.samples);
     this.ranks.show(ranks);
@@ -97,7 +102,7 @@ class JobView {
     const pinned = job.pinned === null ? "" : `, pinned at ${job.pinned}`;
     const tiles = [
       ["Workers", sizeText(job), `fixed size ${limits.workers}, limits ${limits.min_workers}–${limits.max_workers}${pinned}`],
-      ["Cores", coresText(job), job.claim === null ? `${job.width > 1 ? job.width : "one"} for each worker` : "guaranteed; it may borrow idle ones"],
+      ["Cores", coresText(job), job.claim === null ? `${job.width > 1 ? job.width : "one"} for each worker` : "needed to keep pace; it shares them, and may use idle ones"],
       ["Iteration", number(job.iteration), `${number(job.saved ?? 0)} saved, after ${timeText(job)}`],
       ["Slack", duration(job.slack_s), `${speed === 1 ? "" : "in cloud time; "}may take ${number(limits.stretch, 2)}× its fixed-size time`, job.slack_s < 0 ? "bad" : ""],
       ["Resizes and moves", number(job.resizes), count(job.rollbacks, "rollback")],
