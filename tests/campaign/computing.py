@@ -3,30 +3,16 @@
 import random
 import secrets
 
-from ebbtide.client import Client
-from tests.campaign.clients import BLOCK_S, BLOCKS, JobPlan
+from tests.campaign.clients import BLOCKS, JobPlan
 from tests.campaign.jobs import ComputingChurn
 from tests.campaign.programs import ProgramPlan
 
 NAME_PREFIX = "computing-"
-# Only a job with slack begins to share, and these compete for the host's processors with the whole campaign.
-# With so much slack one whole core would cost as little as sharing, so they must also stay wide.
+# These jobs compete for the host's processors with the whole campaign, and one that keeps losing time stops sharing.
+# On whole cores, so much slack would shrink them to one worker, so they must also stay wide.
 PROGRAM_LIMITS = {"stretch": 8.0, "min_workers": 4}
 PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
 TERMS = 500_000  # take about 5 ms to sum
-
-
-class _HeavyPlan(JobPlan):
-    def submit(self, client: Client) -> str:
-        return super().submit(client, 10 * BLOCK_S)
-
-
-def made_heavy(plan: JobPlan, brake: str) -> JobPlan:
-    """The same job, but its steps compute ten times as long, while the path `brake` exists.
-
-    The usual steps are mostly overhead, so their job earns the slack to share just before it ends, if ever.
-    """
-    return _HeavyPlan(**vars(plan) | {"params": plan.params | {"brake": brake}})
 
 
 def draw_python_job(draw: random.Random, iterations: int) -> JobPlan:

@@ -39,7 +39,7 @@ IN_HANDOFF_TOO = {
 
 def start(directory: Path, seed: int, replicated: bool = True, *, large: bool = False) -> Cluster:
     """At five times real speed a checkpoint is taken every 2 s. Failures are detected in real time all the same."""
-    library_folder()  # a wheel brings it; compiled in a job's start, it would delay sharing by 30 times as long
+    library_folder()  # a wheel brings it; compiled in a job's start, it would make that job late
     config = ClusterConfig(
         directory=str(directory / "cluster"),
         history=str(directory / "history"),
@@ -177,7 +177,7 @@ def shortfalls(verdict: Verdict) -> list[str]:
     """Names what the campaign failed to exercise, since a clean run proves nothing about that."""
     untried = [f"the check {check.name} found nothing to examine" for check in verdict.checks if not check.facts]
     faults = verdict.faults
-    # Faults aimed at cores or claims are counted by `sharing_counts`, and those aimed at ranks by phase.
+    # Faults aimed at shared cores are counted by `sharing_counts`, and those aimed at ranks by phase.
     others = faults.struck - sum(faults.by_kind.get(what, (0, 0))[0] for what in AIMED_AT_SHARING + AIMED_AT_RANKS)
     for victim, kinds in IN_HANDOFF_TOO.items():  # or the faults that are added on workers could stand in for these
         inside = sum(faults.by_kind.get(what, (0, 0))[1] for what in kinds)
