@@ -4,6 +4,7 @@ import pytest
 
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.job.spec import JobSpec, Limits
+from ebbtide.store.trees import SHARED, SavedTree
 from tests.control.test_queue import ask, runs, states
 from tests.control.world import World
 
@@ -58,3 +59,30 @@ def test_a_shutdown_may_end_a_job_that_others_await(world: World) -> None:
     assert world.status(first).state == "suspending"
     world.commands.pool.tear_down(world.now, world.key(), save=False)
     world.until(lambda: states(world, first, second) == ["cancelled"] * 2)
+
+
+@pytest.mark.parametrize("copy", [SavedTree(SHARED, 0, 0, "_/case"), "it is damaged"])
+def test_a_job_waits_for_its_copy_of_anothers_files_which_a_new_leader_still_owes(world: World, copy) -> None:
+    source = world.core.jobs[first := world.start()]
+    spec = JobSpec("job", "job.py:Job", {}, 64, Limits(1, 1, 16), "fixed")
+    second = world.commands.submissions.submit(world.now, "key", spec, "sum", after=[source], files_from=source).id
+    assert not world.core.dependencies.due_for_files()
+    world.coordinator(first).ends_at = 8
+    world.until(lambda: world.status(first).state == "completed")
+    with pytest.raises(ConflictError, match="has no copy of them yet"):
+        ask(world, "delete", first)
+    world.run(5)
+    world.take_over()
+    world.run(30)
+    assert f"the files of {first} are copied" in world.status(second).reason
+    (due,) = world.core.dependencies.due_for_files()
+    world.core.files_copied(world.now, due, copy)
+    world.run(1)
+    world.take_over()
+    assert not world.core.dependencies.needing_files_of(first)
+    if isinstance(copy, str):
+        assert world.status(second).reason.endswith("cannot be had: it is damaged")
+        ask(world, "resume", second)
+        assert world.core.dependencies.due_for_files()
+    else:
+        runs(world, second)

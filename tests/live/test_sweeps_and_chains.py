@@ -7,6 +7,7 @@ import time
 import pytest
 from msgspec import structs
 
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client import RefusedError, upload
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.job.loading import shipping
@@ -185,3 +186,10 @@ def test_a_case_of_many_files_runs_and_one_changed_file_is_noticed_under_its_old
     for job, said in (first, "21001 1\n"), (shell(client, script), "21001 2\n"):
         assert client.wait(job, PATIENCE_S).state == "completed"
         assert said in [line.text for line in client.logs(job)]
+
+
+def test_an_array_with_a_missing_directory_makes_no_job(client, case):
+    write(case, {"case0/deck": "", "case1/deck": ""})
+    with pytest.raises(ConfigError, match="no directory case2"):
+        client.submit_array(JobConfig(command=["true"], ranks=1, directory="case{index}", name="gap", array="0-2"))
+    assert not [job for job in client.jobs() if job.name.startswith("gap")]

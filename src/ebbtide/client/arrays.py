@@ -1,10 +1,12 @@
 """Turns the configuration of an array into one for each of its jobs. To the cluster, those are ordinary jobs."""
 
+import os
 import re
 from typing import TYPE_CHECKING, Any
 
 from msgspec import structs
 
+from ebbtide.base.text import some_of
 from ebbtide.base.tomlfile import ConfigError
 
 if TYPE_CHECKING:
@@ -12,6 +14,7 @@ if TYPE_CHECKING:
 
 INDEX = "{index}"
 MOST_JOBS = 1000
+_MOST_NAMED = 5
 _RANGE = re.compile(r"\s*(\d{1,15})\s*(?:-\s*(\d{1,15})\s*(?::\s*(\d{1,15})\s*)?)?", re.ASCII)
 _FILLED_KEYS = ("params", "command", "env", "stdin", "directory", "include", "from_job", "files_from", "own")
 
@@ -38,7 +41,10 @@ def elements(config: "JobConfig") -> dict[int, "JobConfig"]:
             f"the jobs of this array would all be alike; put {INDEX} in a parameter, an argument, --directory or --env"
         )
     given |= {"name": config.name, "after": config.after}
-    return {index: structs.replace(config, array=None, **_filled(given, index)) for index in numbers}
+    made = {index: structs.replace(config, array=None, **_filled(given, index)) for index in numbers}
+    if missing := [one.directory for one in made.values() if one.directory and not os.path.isdir(one.directory)]:
+        raise ConfigError(f"there is no directory {some_of(missing, _MOST_NAMED)}")
+    return made
 
 
 def reads_home_once(config: "JobConfig") -> bool:

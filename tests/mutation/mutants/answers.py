@@ -38,6 +38,12 @@ MUTANTS = [
         ("job/loading/shipping.py", "_digest_of(path) != digest or ", ""),
     ),
     mutant(
+        "walk-trusted",
+        "A small file that differs from the walk's reading has all files read again, whatever its time stamp",
+        "tests/data/test_changing_files.py::test_a_small_file_that_differs_from_what_the_walk_saw_is_read_once_more",
+        ("job/loading/shipping.py", "seen.digest != digest or ", ""),
+    ),
+    mutant(
         "saved-promoted",
         "Items share a saved array only if none of them changes",
         "tests/data/test_saving.py::test_items_that_one_array_would_change_stay_apart_or_are_refused",
