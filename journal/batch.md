@@ -27,7 +27,7 @@ The number of ranks is never taken from a host file or a count of cores. Unknown
 
 **`--mem` is not followed.** Requests to Slurm are generous, and Ebbtide reserves 2.2 times what `--memory` says, so following it would multiply the bill.
 
-**`--array` is refused.** Its members share one folder, so each would ship the others' changing output. It needs a job that can share a folder with others, or a folder for each member.
+**`--array` was refused** ([no longer](sweeps-and-large-cases.md#batch-arrays)). Its members share one folder, so each would ship the others' changing output. It needs a job that can share a folder with others, or a folder for each member.
 
 **The notice under `run`** reads the script, so it can be wrong, and only decides how early the user hears. An unindented call is refused. Any other gets a warning, and still fails by name if it happens.
 

@@ -42,6 +42,8 @@ an ignored name is now a placeholder, so a job that needs it stops. With a byte 
 
 ## Costs
 
+[Since lowered](sweeps-and-large-cases.md), and the limit is now 500,000 files.
+
 Preparing a submission, with no upload; the worst of three runs, on a busy host:
 
 | Folder | Before | Now |

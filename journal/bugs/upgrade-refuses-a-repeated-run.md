@@ -12,6 +12,5 @@ Inner links are now rewritten as the older packer did, and folders' special bits
 Only a refused submission does this work.
 
 **Left.** The older packer followed outward links, and shipped secrets. A directory with either is still refused, since comparing less would accept changed files as the old job.
-So is a small one with an ignored name or the command's output file, now that those are placeholders.
 
 **Test.** `tests/upgrade/test_repeated_programs.py`. What is left is in `tests/known_issues/test_clients.py`.

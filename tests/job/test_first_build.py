@@ -285,6 +285,6 @@ def test_on_a_host_that_allows_no_tracing_the_build_still_changes_only_its_copy(
     write(project, {"log": "kept", "a.bin": "a", "../far": "kept", "job.py": JOB.format(top)})
     (project / "link").symlink_to(tmp_path / "far")
     monkeypatch.setattr(first_build, "this_host", lambda: Host(Mode.UNTRACED, "", ""))
-    monkeypatch.setattr(first_build.fresh, "call", lambda function, folder: function())
+    monkeypatch.setattr(first_build.fresh, "call", lambda function, folder, may_fork: function())
     assert len(build()[1].inputs) == 1
     assert (project / "log").read_text() == (tmp_path / "far").read_text() == "kept"

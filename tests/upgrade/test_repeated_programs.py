@@ -61,8 +61,9 @@ def send_as_before(client, folder, files, links, has_real_paths=False):
 @pytest.mark.parametrize("has_real_paths", [False, True])
 @pytest.mark.parametrize("size", [1, INLINE_BYTES])
 def test_it_is_the_same_job_unless_a_file_has_changed(client, tmp_path, size, has_real_paths):
-    write(tmp_path, {"deck": "1" * size, "mesh/wing": "2"})
+    write(tmp_path, {"deck": "1" * size, "mesh/wing": "2", ".ebbtideignore": "*.old"})
     files, links = sorted(tmp_path.rglob("*")), {tmp_path / "latest": "deck", tmp_path / "mesh/used": "../deck"}
+    write(tmp_path, {"result.old": "ignored"})
     (tmp_path / "latest").symlink_to("deck")
     (tmp_path / "mesh/used").symlink_to(tmp_path / "latest")
     (tmp_path / "mesh").chmod(0o2755)
