@@ -63,11 +63,25 @@ by its interpreter, so 24 MiB of each of a program's ranks no longer count.
 ## The doubt
 
 It is by how much the baseline may be too high: 0.3%, and 1.5% beside neighbours or where ranks take turns, and 0.15 ms for each turn, and up to 1.8% for a job that streams beside neighbours. That is 2 to 3% for the jobs that the policy lets share.
-It covered every recorded job that waits seldom, but for imports. It fell short for the three that wait most often, by 1 to 6 points. The policy gives those whole cores.
+It covered every recorded job that waits seldom, but for imports. Less its doubt, the baseline of the three that wait most often was still 2 to 3% high. The policy gives those whole cores.
 
 ## Results
 
-See [Performance](../docs/performance.md#the-estimate-of-the-fixed-size-time).
+On a quiet host, the bill's `clocked` mix read 0.99 to 1.02. Its `solvers` read 0.86 to 0.94, and one 1.06, in a run in which the host was about 8% faster than for the references. So that run cannot show a gain.
+Six of the fleet's solvers, on the busy host under the default policy and beside other processes, read 0.93 to 1.03.
+
+**The programs that were kept untouched miss the target of 5%:** the median size of 16 errors was 12%. The three public ones are all tight, so the policy gave them whole cores.
+
+| | alone | shrunk to half | under the policy, with other processes on its cores |
+| --- | --- | --- | --- |
+| Quantum ESPRESSO, for 5 s | -23% | -17% | +8% |
+| Quantum ESPRESSO, for 24 s | -12%; +10% while our tests ran on its cores | +15% | |
+| GROMACS | -4%, -12% | +13% | +23%, +46% |
+| MrBayes | -2% | -12% | -10% |
+| `particles`, with three blocks a core | -10% | | -5% |
+
+Alone they read low. Open MPI's launch and its real messages are the likely causes, and were not measured apart. We did not trace GROMACS's +46%. In a shorter run, other processes raised its
+baseline by 16%, of which computing was about a third, and the clock's waits the rest. None of these runs was late without seeming so, but that is weak evidence, since most were far too late.
 
 ## What is left
 

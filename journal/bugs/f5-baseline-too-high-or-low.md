@@ -23,4 +23,7 @@ with no tests of their own:
 
 [Later changes](../baseline-on-rented-machines.md) mended baselines that were too low on uneven machines, and too high for ranks that float or that slow down after a resize.
 
-**Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_contention.py` in `tests/autoscale`, and for the open parts `tests/known_issues/test_pool.py`.
+[The baseline on shared cores](../baseline-on-shared-cores.md) then deleted the test of the blocks' timings, and left slow machines to the probe. Work that grows on one machine is no longer blamed on it,
+for any job. In return, a neighbour that slows the blocks and not the probe is always believed. Tight programs also read 2 to 23% low alone, and up to 46% high when they take turns on cores.
+
+**Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_shared_cores.py` in `tests/autoscale`, `tests/runtime/test_meter.py`, and for the open parts `tests/known_issues/test_pool.py`.
