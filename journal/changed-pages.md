@@ -1,5 +1,7 @@
 # Copying only the pages that a rank has written
 
+Saves now keep to 0.2% of a core in real time: see [what workers cost](what-workers-cost.md).
+
 ## The problem
 
 A checkpoint cost a small Python rank 30 to 39 ms of processor time, and a coupled job 300 to 700 ms. At the allowed 2%, that was a fifth of a job's allowance for lateness.

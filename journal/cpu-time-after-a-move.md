@@ -1,5 +1,7 @@
 # Reading the CPU time after a move
 
+The threshold for diverting is now 50 readings a second: see [what workers cost](what-workers-cost.md).
+
 **Problem.** The kernel starts a restored process's CPU time at zero, so the tracer stops each reading to add the earlier time. gfortran's `cpu_time` calls
 `getrusage`, and solvers put it round inner loops. An earlier cure patched the vdso at the next freeze. It covered only the process's clock, and needed a
 second patch in each forked child.

@@ -1,5 +1,7 @@
 # A wall between a rank and its worker
 
+Most isolated Python jobs now have a template again: see [starts and ends](starts-and-ends.md#a-template-for-an-isolated-job).
+
 ## The problem
 
 After a plain `up`, an ordinary user's job [read the operator's token, and another user's stored result](bugs/jobs-are-not-isolated.md). Roles guarded only the API.

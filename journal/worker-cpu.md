@@ -1,5 +1,7 @@
 # A worker's CPU for each block
 
+Saves now keep to 0.2% of a core in real time: see [what workers cost](what-workers-cost.md).
+
 ## Problem
 
 A replayed block cost about 0.5 ms of CPU an iteration, many times what the same code takes in a loop. With 16 workers
