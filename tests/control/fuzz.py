@@ -79,7 +79,7 @@ async def _bombard(address: str, requests: Requests, count: int) -> Counter[int 
 def fuzz_cluster(cluster: Cluster, seed: int, count: int) -> Counter[int | None]:
     access = read_access(cluster.directory)
     submission = prepare(JobConfig(target=TALLY, name="plume", workers=2))
-    requests = Requests(seed, PATHS, access.token, msgspec.json.decode(msgspec.json.encode(submission)))
+    requests = Requests(seed, PATHS, access.token, msgspec.json.decode(msgspec.json.encode(submission.bare())))
     with cluster.client() as client:
         client.wait(client.send(submission).id)
         before, digest = client.health(access.addresses[0]), client.answer("plume").digest
