@@ -174,10 +174,12 @@ def thrash(setting: Setting, length_s: float = 1800) -> Outcome:
 
 
 def stampede(setting: Setting) -> Outcome:
-    """Every job's parallel work grows tenfold at the same point of its run."""
+    """Every job's parallel work grows tenfold at the same point. The watch begins once a tenth have got there."""
     fleet = Fleet(setting, make_jobs(setting, 2 * (SETTLING_S + WATCH_S), _step(0.3, 3.0), Noise(0.05, 0.5, 0.08)))
-    while max(fleet.progress_s().values(), default=0.0) < SETTLING_S and fleet.world.now < 2 * SETTLING_S:
+    risen = 0
+    while risen < setting.jobs / 10 and fleet.world.now < 2 * SETTLING_S:
         fleet.run(fleet.world.now + 1)
+        risen = sum(done_s >= SETTLING_S for done_s in fleet.progress_s().values())
     since_s, marks = fleet.world.now, [fleet.progress_s()]
     for minute in range(1, WATCH_S // 60 + 1):
         fleet.run(since_s + 60 * minute)

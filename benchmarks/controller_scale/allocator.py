@@ -68,7 +68,7 @@ def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[De
     new = {f"j{n}": Demand(f"j{n}", Limits(size, 4, 200), Stage.NEW, 0.0, size) for n, size in enumerate(sizes)}
     for job, demand in new.items() if share else ():
         sharing = sharing_for(demand.size)
-        new[job] = replace(demand, stage=Stage.RECOVERING, size=2 * demand.size, sharing=sharing, need=sharing.need)
+        new[job] = replace(demand, size=2 * demand.size, sharing=sharing)
     for _ in range(SETTLING_PASSES):
         for g in Allocator().plan(NOW, ledger, list(new.values())).grants:
             placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "need": g.need}

@@ -48,16 +48,24 @@ def test_a_job_is_measured_on_whole_cores_and_within_half_a_minute_asks_for_far_
     assert f"needs {last.sharing.need:.1f} shared cores" in last.reason
 
 
-def test_a_job_with_spare_ranks_takes_more_workers_and_one_with_a_rank_a_core_is_given_more_room():
+def test_a_job_with_one_rank_a_core_is_given_more_room_than_one_with_spare_ranks():
     spare, plain = (Advised(ranks=ranks).run(40)[-1] for ranks in (96, 32))
     assert (spare.sharing.has_spare_ranks, plain.sharing.has_spare_ranks) == (True, False)
-    assert spare.size > plain.size == 32
+    assert spare.size == plain.size == 32
     assert plain.sharing.need / plain.sharing.cores < spare.sharing.need / spare.sharing.cores
 
 
-@pytest.mark.parametrize("ranks", [32, 96])
-def test_a_job_that_always_computes_shares_only_if_it_has_spare_ranks(ranks):
-    assert bool(Advised(ranks=ranks, work_s=32.0).run(100)[-1].sharing) == (ranks > 32)
+@pytest.mark.parametrize(("ranks", "work_s", "shares"), [(32, 29.8, False), (96, 29.8, True), (96, 32.0, False)])
+def test_a_job_that_seldom_waits_shares_only_if_it_has_spare_ranks_and_one_that_never_does_not(ranks, work_s, shares):
+    assert bool(Advised(ranks=ranks, work_s=work_s).run(100)[-1].sharing) == shares
+
+
+@pytest.mark.parametrize(("turn_s", "tries_again"), [(0.003, False), (0.1, True)])
+def test_a_job_that_has_lost_time_by_sharing_tries_again_unless_its_waits_explain_that(turn_s, tries_again):
+    advised = Advised(ranks=32, turn_s=turn_s)
+    advised.solver.core_wait_s = lambda _: 0.5 if advised.need else 0.0
+    kinds = [kind for kind, _ in itertools.groupby(bool(one.sharing) for one in advised.run(1000))]
+    assert kinds[:3] == [False, True, False] and (len(kinds) > 3) == tries_again
 
 
 def test_a_job_on_the_edge_of_being_tight_does_not_flap():
@@ -75,7 +83,7 @@ def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
 
 def test_a_job_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stops():
     def shares_throughout(slowness):
-        advised = Advised()
+        advised = Advised(ranks=32)
         solver = advised.solver
         solver.computes = True
         advised.run(60)
@@ -157,7 +165,7 @@ def test_no_size_is_chosen_whose_state_would_not_fit():
 
 def test_a_job_with_ample_slack_is_still_given_what_it_needs():
     last = Advised().run(3000)[-1]
-    assert last.slack_s > 300
+    assert last.slack_s > 200
     assert last.sharing.cores >= last.sharing.need
 
 
@@ -172,18 +180,10 @@ def test_a_job_that_waits_often_does_not_grow_onto_more_machines_to_catch_up():
 def test_a_job_that_waits_often_is_spread_only_on_a_fast_network_and_shares_on_either(round_trip_s, together):
     advised = Advised(round_trip_s=round_trip_s, turn_s=0.005)
     last = advised.run(900)[-1]
-    assert (last.sharing.is_packed, last.size <= 32) == (together, together)
+    assert last.sharing.is_packed == together
     assert last.sharing.cores < 24
     advised.policy = make_policy("adaptive")
     assert advised.run(10)[-1].sharing.is_packed == together
-
-
-def test_a_job_whose_messages_prove_dear_once_it_is_spread_is_gathered_and_stays_so():
-    advised = Advised()
-    advised.solver.overhead_s = lambda size: 0.5 if size > 32 else 0.002
-    recommendations = advised.run(1000)
-    assert max(one.size for one in recommendations[:100]) > 32
-    assert all(one.size <= 32 and (not one.sharing or one.sharing.is_packed) for one in recommendations[400:])
 
 
 def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_start():

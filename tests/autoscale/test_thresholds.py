@@ -15,7 +15,7 @@ SITUATION = Situation(0.0, 100.0, Limits(8, 1, 24), 8, 8, BOOT_S, ranks=24)
 
 
 def test_both_thresholds_rise_with_slack_between_their_bounds():
-    lowers, uppers = zip(*(thresholds(slack_s, SITUATION) for slack_s in (-1e6, -20, 0, 20, 60, 1e6)), strict=True)
+    lowers, uppers = zip(*(thresholds(slack_s, SITUATION) for slack_s in (-1e6, -20, 0, 10, 20, 1e6)), strict=True)
     assert all(less < more for less, more in itertools.pairwise(uppers))
     assert (uppers[0], uppers[-1]) == (LOWEST, HIGHEST)
     assert all(0.8 * upper < lower < upper for lower, upper in zip(lowers, uppers, strict=True))

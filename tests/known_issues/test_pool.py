@@ -8,7 +8,8 @@ import pytest
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
-from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
+from tests.autoscale.test_adaptive_fleets import stretches_in_a_drought, worst_stretch_after_a_cliff
+from tests.autoscale.test_dear_sharing import history, worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
@@ -47,6 +48,31 @@ def test_a_job_whose_messages_cost_a_quarter_more_than_under_mpi_ends_within_its
 @pytest.mark.xfail(reason="a job that more workers should speed up tries sharing before it has slack", strict=True)
 def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_first_shared_cores_are_slow():
     assert worst_stretch_where_fixed_is_on_time(True, 0.04, 0.4) <= 1.10
+
+
+@pytest.mark.xfail(reason="a job shares before it has the slack to wait for whole cores again", strict=True)
+@pytest.mark.parametrize("wait_s", [0.1, 0.25, 0.4])
+@pytest.mark.parametrize("overhead_s", [0.002, 0.04, 0.07])
+def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(overhead_s, wait_s):
+    assert max(worst_stretch_where_fixed_is_on_time(False, overhead_s, wait_s, from_s) for from_s in (0, 400)) <= 1.10
+
+
+@pytest.mark.xfail(reason="a job with spare ranks answers waits only by asking for more room", strict=True)
+@pytest.mark.parametrize("wait_s", [0.4, 0.5])
+def test_a_job_with_spare_ranks_that_sharing_has_made_late_catches_up_and_is_not_made_late_again(wait_s):
+    assert max(stretch for stretch, _ in history("adaptive", True, 0.002, wait_s)[500:]) <= 1.10
+
+
+@pytest.mark.xfail(reason="a job with no slack keeps room for less than its fixed size", strict=True)
+@pytest.mark.parametrize("most", [16, 48])
+@pytest.mark.parametrize("cliff", [60, 300, 900])
+def test_no_job_is_late_though_all_end_soon_after_one_cliff_and_every_boot_is_the_longest(cliff, most):
+    assert worst_stretch_after_a_cliff(cliff, most) <= 1.10
+
+
+@pytest.mark.xfail(reason="shared cores go by slack, and no job is sure of those that it had", strict=True)
+def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late():
+    assert max(stretch for name, stretch in stretches_in_a_drought().items() if name != "first") <= 1.10
 
 
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)

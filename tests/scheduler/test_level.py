@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from ebbtide.scheduler.level import CONCENTRATED, STILL_S, URGENT_STILL_S
+from ebbtide.scheduler.level import STILL_S, URGENT_STILL_S
 from ebbtide.scheduler.machine_costs import MachineCosts
 from ebbtide.scheduler.plan import Grant, Stage
 from tests.scheduler.rig import SLOTS, Job, Pool
@@ -60,7 +60,7 @@ def test_a_slow_machine_is_the_first_to_go():
         assert set(machines) - pool.cloud.running.keys() == {machines[which]}
 
 
-def test_a_gap_of_less_than_two_workers_is_not_worth_a_handoff():
+def test_a_gap_of_one_worker_is_not_worth_a_handoff():
     pool, (first, second) = pool_of(2, SLOTS)
     jobs = [spread(pool, "a", {first: 6, second: 6}, 6.0), spread(pool, "b", {first: 7, second: 6}, 6.5)]
     pool.run(400)
@@ -90,17 +90,46 @@ def test_a_job_that_fills_one_machine_is_spread_by_exchanges_that_overfill_none(
     for _ in range(300):
         pool.tick()
         assert max(pool.planned().values()) <= 1.05 * SLOTS
-    assert all(max(job.members.values()) <= CONCENTRATED * 12 for job in jobs)
+    assert all(max(job.members.values()) <= SLOTS for job in jobs)
 
 
 @pytest.mark.parametrize("spare", [False, True])
 def test_only_a_job_with_spare_ranks_spreads_to_a_slower_machine(spare):
     pool, (own, slower) = pool_of(2, SLOTS)
-    probes_s = {own: 1.0, slower: 1.3}
-    job = spread(pool, "job", {own: SLOTS}, 6.0, spare, probes_s=probes_s)
-    place(pool, "other", {slower: 3}, anchored=True)
+    job = spread(pool, "job", {own: SLOTS}, 6.0, spare, probes_s={own: 1.0})
+    place(pool, "other", {slower: 3}, anchored=True, probes_s={slower: 1.3})
     pool.run(300)
     assert (slower in job.members) == spare
+
+
+def test_a_job_that_cannot_catch_up_is_not_moved_to_a_slower_machine_to_save_money():
+    pool, (own, slower) = pool_of(2, SLOTS, quota=10)
+    job = spread(pool, "job", {own: 4}, 2.0, spare=False, probes_s={own: 1.0}, slack_s=100.0)
+    place(pool, "other", {slower: 3}, anchored=True, probes_s={slower: 1.3})
+    pool.restart()  # so that the probes are read at once
+    pool.run(300)
+    assert job.members == {own: 4}
+
+
+def test_it_leaves_a_machine_that_proves_slower_than_its_first_once_its_slack_is_short():
+    pool, (own, slower) = pool_of(2, SLOTS)
+    place(pool, "other", {own: 1, slower: 1}, anchored=True)
+    job = spread(pool, "job", {own: 4, slower: 4}, 6.0, spare=False, probes_s={own: 1.0}, slack_s=100.0)
+    pool.run(10)
+    job.extra["probes_s"] = {own: 1.0, slower: 1.3}
+    pool.run(100)
+    assert slower in job.members
+    job.extra["slack_s"] = 0.0
+    pool.until(lambda: slower not in job.members, within_s=10)
+
+
+def test_machines_that_all_slow_down_together_move_no_job():
+    pool, (first, second) = pool_of(2, SLOTS)
+    job = spread(pool, "job", {first: 4, second: 4}, 8.0, spare=False, probes_s={first: 1.0, second: 0.9})
+    pool.run(10)
+    job.extra["probes_s"] = {first: 1.3, second: 1.2}
+    pool.run(100)
+    assert not job.grants
 
 
 def measured_costs(monkeypatch) -> list[dict[str, float]]:
