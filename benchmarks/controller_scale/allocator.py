@@ -21,7 +21,7 @@ from ebbtide.scheduler.settings import PoolSettings
 SLOTS = 16
 NOW = 1000.0
 REPEATS = 5
-SETTLING_PASSES = 6
+MOST_PASSES = 60  # in which all jobs start
 WAITING = 10_000
 QUOTA_A_JOB = 50  # cores; the average job has 38
 
@@ -69,7 +69,9 @@ def running_pool(jobs: int, machines: int, share: bool) -> tuple[Ledger, list[De
     for job, demand in new.items() if share else ():
         sharing = sharing_for(demand.size)
         new[job] = replace(demand, size=2 * demand.size, sharing=sharing)
-    for _ in range(SETTLING_PASSES):
+    for _ in range(MOST_PASSES):
+        if all(demand.stage is Stage.RUNNING for demand in new.values()):
+            break
         for g in Allocator().plan(NOW, ledger, list(new.values())).grants:
             placed = {"members": g.workers, "held": g.workers, "coordinator": g.coordinator, "need": g.need}
             new[g.job] = replace(new[g.job], stage=Stage.RUNNING, **placed)

@@ -10,11 +10,18 @@ by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 
 Jobs also [shared cores without the slack to leave them again](sharing-makes-a-job-late.md).
 
-**Still open.** A job that more workers should speed up still tries shared cores before it has slack. If they prove 1.4 times slower, and whole ones take a boot, it is late for a while: up to 1.27, with made-up timings.
+**Still open.** Since [steering by load](../steering-at-scale.md), a job shares cores before it has the slack to wait for whole ones, and keeps room for only 0.6 to 0.75 of its
+fixed size. That is what lowers the bill of short jobs, and it gives up what the earlier rules held. In virtual time:
+
+| what happens | stretch |
+| --- | --- |
+| Shared cores make a job take 1.1 to 1.4 times as long, however much room it has, and whole ones take a boot. | up to 1.43 for a while; 1.50 with spare ranks, which never leave them |
+| Four jobs' work rises thirtyfold just before their ends, and every boot takes 90 s. | 1.13 to 1.25 |
+| In a drought, one job's work leaps, and its neighbours had no more than they needed. | 1.11 to 1.25 for the neighbours |
 
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
-long serial phases lose time beside others. On uneven machines they are no longer spread, but [one still took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
+long serial phases lose time beside others. On uneven machines [one took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
 
-Short jobs also end late [when hundreds start at once](../separate-hosts.md#199-jobs-on-485-machines). And where other programs take half of a host's processors, a job that shares can get far less than its claim.
+Short jobs also end late [when hundreds start at once](../separate-hosts.md#199-jobs-on-485-machines). And where other programs take half of a host's processors, a job that shares can get far less than it needs.
 
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.
