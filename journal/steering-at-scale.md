@@ -47,4 +47,16 @@ lateness gave 0.966, but up to 7.4 handoffs a job in a stampede. Phasing the gai
 
 ## At 400 jobs
 
-@@
+| scenario | at first | now |
+| --- | --- | --- |
+| Swinging loads for an hour, with a floor of 0.62: bill; late; worst; handoffs a job-hour | 0.797; 4; 1.22; 17 | 0.765; none; 1.09; 15 |
+| Noise alone: reversals; handoffs a job-hour | not run | none; 2.1 |
+| A stampede: handoffs; starved; late; worst | 3,459; 23; 189; 1.29 | 2,205; 22; 14; 1.14 |
+| A slow machine: how many of about 810 others went first; late | 0; 11 | 5; none |
+| One job loses two minutes: machines added to 777; other jobs late | not run | 2; one, at 1.100 |
+
+The first column is the first version of the steering. Other tuning lies between the two, and the model and the scenarios were corrected too: the baseline now includes
+the round trips that `mpiexec` pays, and the stampede is watched from when a tenth of the jobs have risen. [What is still missed](bugs/steering-misses-in-simulation.md) is an open bug.
+
+A pass of the allocator takes 22 to 42 ms on average at this size, and 330 ms at most, on a busy host. In a profile of the first version, a third of that was levelling jobs that then stayed where they were, and
+a fifth was working out each job's fill and load. Neither has been made faster. A machine that a job declines to leave, because the others are slower, is still chosen for emptying, in vain.
