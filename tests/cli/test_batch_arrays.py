@@ -19,7 +19,9 @@ srun sh -c 'echo $((SLURM_ARRAY_TASK_ID * $(cat speed)))' > lift.$SLURM_ARRAY_TA
 echo $SLURM_ARRAY_TASK_COUNT $SLURM_ARRAY_TASK_MIN $SLURM_ARRAY_TASK_MAX $SLURM_ARRAY_TASK_STEP \\
     $SLURM_ARRAY_JOB_ID $SLURM_JOB_ID > seen.$SLURM_ARRAY_TASK_ID
 """
-GATED = "touch began$SLURM_ARRAY_TASK_ID; until [ -e go ]; do sleep 0.05; done; exit ${1:-$SLURM_ARRAY_TASK_ID}"
+GATED = """touch began$SLURM_ARRAY_TASK_ID
+until [ -e go ] || [ ! -e gated.sh ]; do sleep 0.05; done  # a test that has passed loses its folder
+exit ${1:-$SLURM_ARRAY_TASK_ID}"""
 
 
 @pytest.fixture
