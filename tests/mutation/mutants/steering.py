@@ -33,6 +33,7 @@ MUTANTS = [
         "A job on whole cores shrinks only as far as its slack lasts out a boot",
         AVERAGE + "a_job_that_scales_badly_shrinks_only_as_far_as_its_slack_would_last_out_a_boot",
         ("autoscale/whole_cores.py", "max(fewest, situation.memory_floor(load))", "situation.memory_floor(load)"),
+        ("autoscale/whole_cores.py", "max(fewest, min(smallest, size, fixed))", "fewest"),
     ),
     mutant(
         "start-in-room",
