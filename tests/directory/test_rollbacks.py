@@ -16,6 +16,7 @@ from ebbtide.directory.journal import Journal
 from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.origin import copy_states
 from ebbtide.store.trees import PIECE_BYTES
+from ebbtide.snapshot.file_events import Create
 from tests.directory import random_runs
 from tests.directory.rig import Job
 from tests.small_disk import SmallDisk, may_mount
@@ -68,6 +69,20 @@ def test_an_old_file_that_comes_to_a_name_which_was_missing_is_not_taken_for_a_n
     job.store.blobs.delete(job.store.blobs.keys("jobs/job/written/"))
     job.restart()
     assert job.ranks[2].read("old") == b"saved"
+
+
+@pytest.mark.parametrize("mode", ["shared", "private"])
+def test_a_name_that_is_made_while_an_interval_ends_is_no_sign_of_a_newer_attempt(tmp_path, mode):
+    """A rank of which only the state is saved is not frozen, so one of its threads may be within a call."""
+    job = Job(tmp_path, mode)
+    end_call = job.ranks[0].files.before(Create(path := f"{job.ranks[0].cwd}/beat"))
+    open(path, "x").close()
+    finish = job.mark()
+    end_call(0)
+    finish()
+    job.save()
+    job.restart()
+    assert job.ranks[0].exists("beat")
 
 
 def test_neither_a_zombies_write_nor_its_lock_reaches_the_new_attempt(tmp_path):
