@@ -10,7 +10,7 @@ A program that does nothing took 2.5 s or more on a warm machine, against 0.6 un
 
 Of the first, 0.39 s is the client before it submits, nearly all of it imports. Forking the tasks takes 0.1, starting the ranks 0.13, the last save 0.04, and the client's return and exit 0.14.
 
-**Open MPI slept for a second.** We expected traced lookups of libraries, but the CPUs were idle. Its component for libfabric calls `sleep(1)` as it closes, for the sake of another provider. The message library now skips that one call, by its caller's file.
+**Open MPI slept for a second.** We expected traced lookups of libraries, but the CPUs were idle. Its component for libfabric calls `sleep(1)` as it closes, for the sake of another provider. The message library now skips that one call, by its caller's file. At first it looked that up at every `sleep(1)`, which takes the loader's lock. A library whose constructor waited for a sleeping thread then hung, so it now looks only once MPI has closed.
 That gained 1.0 s for every job on Open MPI 4. Version 5 has the component inside a larger library, and was not tried.
 
 **Each worker tried the host,** by saving and restoring an empty rank. The process that workers are forked from now does that once, which gained about 0.08 s. A refusal is not remembered, since its cause may pass.
