@@ -4,12 +4,11 @@ import math
 import random
 import sys
 
-from ebbtide.autoscale.thresholds import LOWER_PART
-from ebbtide.scheduler.allocator import SHORT_FILL
 from ebbtide.scheduler.plan import Cause, Stage
 from tests.scheduler.rig import Job, Pool
 
 STORM_S, CALM_S, QUIET_S = 300, 500, 130
+LEAST_FILL, MOST_FILL = 0.95, 1.1  # these are not the product's constants, so that tuning it cannot loosen the checks
 
 
 class Storm:
@@ -100,14 +99,14 @@ class Storm:
                 assert wait.cause in (Cause.QUOTA, Cause.ADMISSION, Cause.TOO_LARGE), f"still waits: {wait}"
                 promised = sum(max(other.limits.workers, other.demand().cores) for other in jobs)
                 assert promised > 0.8 * self.quota * pool.slots, f"waits though the quota has room: {wait}"
-        enough = math.ceil(sum(job.demand().cores for job in admitted) / LOWER_PART / pool.slots)
+        enough = math.ceil(sum(job.demand().cores for job in admitted) / LEAST_FILL / pool.slots)
         assert len(pool.cloud.running) <= 1.25 * enough + 1, f"{len(pool.cloud.running)} machines, for {enough}"
 
     def _has_room(self, job: Job) -> bool:
         """Its machines are hardly overfull on average, or by no more than one of its workers in all."""
         planned, slots, share = self.pool.planned(), self.pool.slots, job.cores / job.size
         fill = sum(count * planned[machine] / slots for machine, count in job.members.items()) / job.size
-        return not job.need or fill <= SHORT_FILL or job.cores * (1 - 1 / fill) <= share
+        return not job.need or fill <= MOST_FILL or job.cores * (1 - 1 / fill) <= share
 
     def _check_quiet(self) -> None:
         pool = self.pool

@@ -129,7 +129,7 @@ def judge_lost_copies(checks: Checks, job: str, record: JobRecord, faults: list[
         struck = {fault.get("machine") for fault in earlier} & {*copy["holders"]}
         was_cut_off = any(fault["t"] + fault["for_s"] >= made_at for fault in earlier if fault.get("for_s"))
         checks["rollback"].expect(
-            len(struck) > copy.get("spares", 1) or was_cut_off,
+            len(struck) > max(copy.get("spares", 1), 1) or was_cut_off,
             "job %s lost its copy %s, with no fault to explain it",
             job,
             loss["key"],
