@@ -45,7 +45,7 @@ Imports cost a worker nothing, since it is forked.
 | The host is tried once, before the workers are forked | see [starts](starts-and-ends.md) | |
 
 **Should a faster clock bring more saves?** It did, up to 10% of a core, so that a sped-up run would lose as few *policy* seconds in a crash. That is right for a replay, whose sleeps are sped up too. For real computing, both the save and the work that it protects
-take real seconds. And even at speed 1, 10 s is far below Young's interval: with 0.06 s a save and one crash an hour, that is 21 s, and with one a day it is 100 s. So the gap now grows to the 30 s of lost work that the manual allows.
+take real seconds. And even at speed 1, 10 s is far below Young's interval: with 0.06 s a save and one crash an hour, that is 21 s, and with one a day it is 100 s. So the gap now grows to 25 s, as that of fast copies does. We first let it grow to the 30 s of lost work that the manual allows, and the figures here are for that. But a crash just before a save is recorded also loses the save's own time and the wait for a boundary.
 
 | option | verdict |
 | --- | --- |

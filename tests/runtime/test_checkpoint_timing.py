@@ -70,7 +70,7 @@ def test_checkpoints_are_spaced_by_the_cpu_that_they_take(monkeypatch):
 
 
 @pytest.mark.parametrize("speed", [1, 8])
-@pytest.mark.parametrize(("cpu_s", "gap_s"), [(0.04, 20), (0.2, 30)])
+@pytest.mark.parametrize(("cpu_s", "gap_s"), [(0.04, 20), (0.2, 25)])
 def test_a_faster_clock_brings_no_more_saves_of_whole_ranks(speed, cpu_s, gap_s):
     saves = checkpointer.Checkpointer(1, speed)
     saves.begin_ending(0.0, 5, [1], b"", final=False)
