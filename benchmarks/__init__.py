@@ -1,6 +1,7 @@
 """The commands behind the figures in docs/performance.md. Run each as `python -m benchmarks.NAME`, from the checkout.
 
 bill              the bill and the lateness of a mixed fleet on one host, and where its time goes
+throughput        the jobs an hour that one machine finishes from a full queue, when it admits by load
 fleet             the bill and the lateness of twelve real solvers on real machines
 solvers           real solvers beside `mpiexec`, at fixed size
 baseline          the estimate of the fixed-size time beside `mpiexec`, at other sizes and among neighbours

@@ -17,7 +17,6 @@ The benchmark exits with 1 if a job is late, or its answer differs.
 
 import argparse
 import os
-import pickle
 import sys
 import tempfile
 from pathlib import Path
@@ -26,10 +25,8 @@ from statistics import fmean
 import msgspec
 
 from benchmarks.bill import references, uneven
-from benchmarks.bill.cases import Case
 from benchmarks.bill.mixes import MIXES, cores_of
 from benchmarks.bill.on_cluster import run_fleet
-from benchmarks.bill.programs import Reference
 from benchmarks.bill.records import Run
 from benchmarks.bill.report import report
 from benchmarks.common import make_parser, temporary_cluster
@@ -39,18 +36,8 @@ from ebbtide.cluster import CloudConfig
 CLOCKED_MIXES = "clocked", "smallest"
 
 
-def prepare(given: argparse.Namespace, built: Path) -> tuple[list[list[Case]], dict[str, Reference]]:
-    """The sized jobs, and their first runs under `mpiexec`."""
-    kept = built / f"{given.mix}-{given.seconds:g}.pickle"
-    if given.mix not in CLOCKED_MIXES or not kept.exists():
-        print("Running the mix under mpiexec.", flush=True)
-        lanes = references.sized(MIXES[given.mix], given.seconds, built)
-        kept.write_bytes(pickle.dumps((lanes, references.time_lanes(lanes))))
-    return pickle.loads(kept.read_bytes())
-
-
 def measure(given: argparse.Namespace, built: Path) -> Run:
-    lanes, before = prepare(given, built)
+    lanes, before = references.prepare(MIXES[given.mix], given.seconds, built, given.mix, given.mix in CLOCKED_MIXES)
     cases, runs = [case for lane in lanes for case in lane], [before]
     machines = divide_cpus(len(os.sched_getaffinity(0)), given.machine_cores, own_cores=True)
     cloud = CloudConfig(slots_per_machine=given.machine_cores, quota=len(machines), own_cores=True, seed=given.seed)

@@ -43,7 +43,7 @@ class Watch:
                 self.spreads.append(len({worker.machine for worker in workers}))
 
 
-def _describe(client: Client, case: Case, watch: Watch, right: Reference, speed: float) -> JobRun:
+def describe(client: Client, case: Case, watch: Watch, right: Reference, speed: float) -> JobRun:
     job, now = client.job(case.name), time.time()
     changes = client.resizes(job.id)
     placed_at, ended_at = watch.placed_at or now, watch.ended_at or now
@@ -121,5 +121,5 @@ def run_fleet(
             launches=len(statement.machines),
             held=held,
             core_seconds=usage.core_seconds(),
-            jobs=[_describe(client, case, watches[case.name], rights[case.name], speed) for case in cases],
+            jobs=[describe(client, case, watches[case.name], rights[case.name], speed) for case in cases],
         )

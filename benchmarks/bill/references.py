@@ -1,6 +1,7 @@
 """A mix under `mpiexec`, with a core for each rank. All lanes run side by side, so the host is as full as later."""
 
 import os
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import accumulate
@@ -38,3 +39,15 @@ def sized(mix: list[Lane], seconds: float, built: Path) -> list[list[Case]]:
         return replace(case, iterations=max(2, round(case.entry.lasts * seconds / iteration_s)))
 
     return [list(map(lasting, lane)) for lane in pilots]
+
+
+def prepare(
+    mix: list[Lane], seconds: float, built: Path, name: str, is_clocked: bool = True
+) -> tuple[list[list[Case]], dict[str, Reference]]:
+    """The sized jobs, and their first runs under `mpiexec`. Those of a clocked mix are kept in `built`, by its name."""
+    kept = built / f"{name}-{seconds:g}.pickle"
+    if not (is_clocked and kept.exists()):
+        print("Running the mix under mpiexec.", flush=True)
+        lanes = sized(mix, seconds, built)
+        kept.write_bytes(pickle.dumps((lanes, time_lanes(lanes))))
+    return pickle.loads(kept.read_bytes())

@@ -19,6 +19,7 @@ from ebbtide.lab.workload.format import Cloud
 from ebbtide.scheduler.allocator import Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES, Actions, Machine, State
+from ebbtide.scheduler.occupancy import SQUEEZED
 from ebbtide.scheduler.plan import Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.settings import PoolSettings
 
@@ -289,8 +290,10 @@ class Pool:
                 room = min(demand.granted, demand.cores) if demand.sharing else demand.granted
                 share = min(room / max(size, sum(stays.values())), demand.width)
                 taken[machine] += min(count, stays.get(machine, 0)) * share
+        most = 1 / SQUEEZED if self.settings.admit_by_load else 1  # a new job may then start with an advance
         for machine in gains:
-            assert taken[machine] <= self.slots_of(machine) + ROUNDING, f"{taken[machine]} cores of {machine} are given"
+            given = taken[machine]
+            assert given <= most * self.slots_of(machine) + ROUNDING, f"{given} cores of {machine} are given"
 
     def _check(self, actions: Actions) -> None:
         used: Counter[str] = Counter()

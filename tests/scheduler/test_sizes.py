@@ -14,8 +14,8 @@ from tests.scheduler.rig import Pool
 class Hosts(Pool):
     """Its launches take the largest free hosts, which come up by the next second."""
 
-    def __init__(self, sizes, quota=100):
-        super().__init__(quota=quota, slots=16)
+    def __init__(self, sizes, quota=100, **settings):
+        super().__init__(quota=quota, slots=16, **settings)
         self.sizes, self.free, self.held, self.launched = {}, [], {}, []
         self.answer = self._answer
         self.join(*sizes)

@@ -125,7 +125,8 @@ class Adaptive:
         size = max(situation.clamp(math.ceil(MOST_CORES * fixed) if grows else fixed), situation.memory_floor(load))
         least = situation.memory_share(load, size)
         cores = min(max(cores, least * size), size)
-        sharing = Sharing(cores, need, self._recent.use, least, is_packed, situation.has_spare_ranks)
+        gain = self._trend.allowed_s / self._trend.wall_s - 1
+        sharing = Sharing(cores, need, self._recent.use, least, is_packed, situation.has_spare_ranks, gain)
         # A machine's thresholds are those of all its jobs together.
         present, upper = situation.machines_load or (need / fixed, upper)
         lower = LOWER_PART * upper

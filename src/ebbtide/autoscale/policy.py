@@ -72,6 +72,7 @@ class Sharing(Struct, frozen=True):
     least_share: float = LEAST_SHARE  # the part of a core, and of its memory, that each worker ties up even while idle
     is_packed: bool = False  # its messages are too many to cross the network, so it is kept on few machines
     has_spare_ranks: bool = False
+    gain: float | None = None  # the slack that it has lately won in each second, or lost; None until that is measured
 
     @classmethod
     def as_recorded(cls, need: float | None, workers: int) -> "Sharing | None":

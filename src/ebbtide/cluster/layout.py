@@ -243,6 +243,7 @@ class FolderWriter:
             slots_per_machine=config.cloud.slots_per_machine,
             max_machines=config.cloud.quota if config.pool.max_machines is None else config.pool.max_machines,
             spare_machines=config.pool.spare_machines,
+            admit_by_load=config.pool.admit_by_load,
             boot_s=max(config.cloud.longest_boot_s, AGENT_START_S * config.speed),
             launches_per_s=provider.launches_per_s,
             choices=provider.choices,

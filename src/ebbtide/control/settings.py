@@ -80,6 +80,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     choices: int = 1  # as in `ProviderSpec`
     own_hosts: bool = False  # machines are hosts that join, each with its own number of slots
     quota: int | None = None  # bounds the cap, whatever the API is told. The simulated cloud keeps its own
+    admit_by_load: bool = False  # see `PoolConfig`
 
 
 class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

@@ -47,7 +47,7 @@ class _OwnersRoom:
         self._waiting: Counter[OwnerQuota] = Counter()
         for demand in started:
             if demand.owner_quota:
-                self._used[demand.owner_quota] += demand.kept_cores
+                self._used[demand.owner_quota] += demand.at_fixed_size().kept_cores
 
     def left(self, demand: Demand) -> float:
         quota = demand.owner_quota

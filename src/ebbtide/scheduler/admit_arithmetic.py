@@ -82,7 +82,7 @@ class Matching:
         unplaceable = [d for d in demands if d.job in self._unplaceable]
         others = [d for d in demands if d.job not in self._unplaceable]
         queue, waits = admit(others, sizes.quota_slots, sizes)
-        jobs = queue.admitted
+        jobs = [demand.at_fixed_size() for demand in queue.admitted]
         kinds = {machine.arithmetic for machine in up.values()} | {d.arithmetic for d in jobs if d.arithmetic}
         if len(kinds) <= 1 and not self._searches and not unplaceable:
             only = next(iter(kinds), "")

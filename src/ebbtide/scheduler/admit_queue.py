@@ -47,7 +47,8 @@ class Queue:
         """Admits the next job, which needs so many slots, or else says why it waits."""
         # In a handover nobody passes, or a preempted job would take back the cores that it has just given up.
         ground = self._ground(demand, need) if self._waiting and not self.is_handing_over else None
-        if need > self.free or (self._waiting and not ground):
+        advance = 0.0 if self._waiting or self._may_free else demand.advance
+        if need > self.free + advance or (self._waiting and not ground):
             return self._hold(demand, need)
         if self._may_free:  # its cores may be lent, or too scattered
             if ground is not Ground.PREEMPTIBLE:
@@ -157,10 +158,10 @@ class _Totals:
         self._bits, self._mask = 1, (2 << most) - 1
 
     def add(self, demand: Demand) -> None:
-        """A job above its fixed size may give up any part of the excess."""
-        most = math.ceil(demand.kept_cores - ROUNDING)
+        """A job above its fixed size may give up any part of the excess. Room that follows a load may be any."""
+        most = math.ceil(demand.at_fixed_size().kept_cores - ROUNDING)
         without = self._bits
-        for slots in range(min(demand.fixed_cores, most), most + 1):
+        for slots in range(1 if demand.counts_by_load else min(demand.fixed_cores, most), most + 1):
             self._bits |= without << slots
         self._bits &= self._mask
 

@@ -19,6 +19,7 @@ from msgspec import structs
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
+from ebbtide.scheduler.admit_load import counted_by_load
 from ebbtide.scheduler.consolidate import Consolidator, HandoffHistory
 from ebbtide.scheduler.effort import Effort
 from ebbtide.scheduler.ledger import Ledger
@@ -71,6 +72,8 @@ class Allocator:
     ) -> Work[Plan]:
         """`plan` as a generator that yields between slices of work. Its arguments must not change until it ends."""
         demands, pausing = self._vain_waits.pause(now, _with_few_new_lenders(demands))
+        if ledger.settings.admit_by_load:
+            demands = counted_by_load(demands)
         sizes = Sizes(ledger)
         match = self._matching.match(now, ledger, sizes, demands)
         freeing, stuck = self._handoffs.update(now, demands)

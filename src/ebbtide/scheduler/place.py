@@ -91,7 +91,8 @@ class Placement:
             yield
         effort.begin_step()
         for tenant in later:
-            is_left_over = tenant.demand.cores <= self._occupancy.free(tenant.demand.arithmetic) + ROUNDING
+            free = self._occupancy.free(tenant.demand.arithmetic) + tenant.demand.advance
+            is_left_over = tenant.demand.cores <= free + ROUNDING
             if not (is_left_over and self._start(tenant)):
                 self._wait(tenant, tenant.demand.size, keep=tenant.demand.size if is_left_over else 0)
             elif effort.is_used_up:
@@ -190,8 +191,9 @@ class Placement:
     def _start(self, tenant: Tenant) -> bool:
         rooms, demand = self._rooms_to_run(tenant, tenant.demand.size), tenant.demand
         is_short = sum(rooms.values()) < demand.size
-        if is_short and demand.sharing and demand.cores <= self._occupancy.free(demand.arithmetic):
-            # Its cores are there, but in fractions. So it is squeezed in, and the machines are then levelled.
+        may_squeeze = is_short and (demand.sharing or demand.advance)
+        if may_squeeze and demand.cores <= self._occupancy.free(demand.arithmetic) + demand.advance + ROUNDING:
+            # Its cores are there, but in fractions or in advance. So it is squeezed in, and machines are then levelled.
             rooms = self._rooms_to_run(tenant, demand.size, wanted=False)
         if sum(rooms.values()) >= demand.size:
             self._picker.take(tenant, demand.size, rooms)

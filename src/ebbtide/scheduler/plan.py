@@ -102,6 +102,8 @@ class Demand(Struct):
     owner_quota: OwnerQuota | None = None
     turn: Turn = Turn()
     width: int = 1  # the slots of each worker. If there are several, it has neither `sharing` nor a `need`
+    counts_by_load: bool = False  # it shares, and reserves only the room that it is given. See `admit_load`
+    advance: float = 0.0  # the cores that this new job may take from the room of such jobs, while it is measured
 
     @property
     def cores(self) -> float:
@@ -132,6 +134,8 @@ class Demand(Struct):
         """
         if not self.size:
             return self.kept_quota
+        if self.counts_by_load:
+            return self.last_granted
         pinned = min(self.cores, max(self.last_granted, self.granted_pin * self.width)) if self.exact else 0
         return max(self.fixed_cores, math.ceil(self.cores) if self.stage is Stage.NEW else pinned)
 
@@ -139,6 +143,10 @@ class Demand(Struct):
     def kept_cores(self) -> float:
         """Its reserved cores, and any that it has been lent, which are never taken back."""
         return max(self.reserved, self.last_granted)
+
+    def at_fixed_size(self) -> "Demand":
+        """As it counts against its owner's quota, and against loans beyond a fixed size, which are never taken back."""
+        return structs.replace(self, counts_by_load=False) if self.counts_by_load else self
 
     @property
     def has_slack_to_move(self) -> bool:

@@ -22,6 +22,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     listing_lag_s: float = 15.0  # the longest that the cloud's listing may trail the truth
     call_timeout_s: float = 10.0  # a cloud call with no answer by then is made again
     offers: dict[str, int] | None = None  # with own hosts: the slots of each machine that can be had, in launch order
+    admit_by_load: bool = False  # see `PoolConfig`
 
     def __post_init__(self) -> None:
         positive = ("slots_per_machine", "billing_s", "launch_burst", "launches_per_s", "list_every_s")

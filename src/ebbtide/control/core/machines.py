@@ -285,6 +285,7 @@ class Machines:
             call_timeout_s=max(10.0, 2 * self._speed),
             release_margin_s=min(max(3.0, 0.2 * self._speed), 20.0),
             offers=self.hosts.offers() if self.hosts else None,
+            admit_by_load=self._given.admit_by_load,
         )
 
     def _save(self) -> None:
