@@ -40,7 +40,7 @@ class Score:
     def __str__(self) -> str:
         stretches = [job.stretch for job in self.jobs]
         return (
-            f"{len(self.jobs)} jobs: {self.while_waiting:.3f} times packed mpiexec's jobs an hour while any waited, and "
-            f"{self.to_the_end:.3f} to the end; floor {self.floor:.3f}; stretch {median(stretches):.3f}, at most "
+            f"{len(self.jobs)} jobs: {self.while_waiting:.3f} times packed mpiexec's jobs an hour while any waited, "
+            f"and {self.to_the_end:.3f} to the end; floor {self.floor:.3f}; stretch {median(stretches):.3f}, at most "
             f"{max(stretches):.3f}; {len(self.late)} late, {len(self.wrong)} wrong"
         )

@@ -1,0 +1,54 @@
+# Admitting by load
+
+## The problem
+
+Sharing cores lowers a bill only where machines can be given back. On a team's own hosts it gained nothing: jobs were admitted while their fixed
+sizes fitted, so the cores that they lent stood idle, and the queue moved no faster. In the simulator one machine of 32 cores finished 0.89 of the
+jobs an hour of `mpiexec` perfectly packed. The rest went on gaps too small for the next job, and on the runtime's 3%.
+
+The aim was 1.25 with none late, for unchanged programs with one rank a core that compute for 0.65 to 0.70 of their time. That keeps the cores
+about 85% busy with useful work, though no such job can ever catch up. So there is little room between too few jobs and late ones.
+
+## The rule
+
+With `pool.admit_by_load`, a running job that shares reserves the room that its thresholds give it. Nothing else is measured or tuned for admission:
+that room already grows as slack runs short. A new job starts on whole cores as ever, with an *advance* out of the others' room.
+While any job recovers, waits for whole cores, or is short of slack, all count for their fixed sizes. `scheduler/admit_load.py` has all of it.
+
+## The options, simulated
+
+One machine of 32 cores, and three queues of 40 jobs for each figure. Each cell has the jobs an hour over packed `mpiexec`'s, for as long as any
+job waited, and the late jobs of 120. Floors were 0.68 to 0.70. Jobs last about 10 minutes, and their parallel work swings by up to 30%, unless the column says otherwise.
+
+| a new job | sizes 3 to 8 | a fifth tight, swings of 60% | sizes 4 to 16 | 40 minutes, swings of 50% |
+| --- | --- | --- | --- | --- |
+| (the setting is off) | 0.89; 0 | 0.90; 0 | 0.89; 0 | 0.90; 0 |
+| needs its fixed size, and starts on whole cores | 1.215; 0 | 1.16; 0 | 1.13; 0 | 1.27; 0 |
+| the same, with room for a load of 0.85 at most | 1.14; 0 | | | |
+| needs three quarters, and starts on shared cores | 1.25; 0 | 1.18; **1** | 1.21; **9** | 1.28; 0 |
+| needs three quarters, and starts on whole cores | 1.25; 0 | 1.18; 0 | 1.21; **9** | 1.28; 0 |
+| needs 0.6, and starts on whole cores | | 1.20; **4** | 1.22; **11** | 1.29; **2** |
+| gets an advance of a quarter, up to 8% of the others' room | 1.25; 0 | | 1.18; **7** | |
+| the same, beside three or more jobs that share | 1.25; 0 | 1.18; 0 | 1.16; **7** | |
+| **the same, beside four or more** | **1.25; 0** | **1.18; 0** | **1.15; 0** | |
+
+- **We expected that a new job would have to start on shared cores.** It gains nothing over whole ones that squeeze the others for the 15 s of its
+  measuring. And it costs: a job that proves tight then has no whole cores to keep, and one such job took 1.13. Its memory is unknown too,
+  so it must tie up whole slots anyway.
+- **Most of the gain comes from the running jobs' room.** The advance adds 0.02 to 0.03 on one machine, and 0.01 to 0.02 on three.
+- **The late jobs came from a few large ones filling a machine.** Three or four jobs too seldom fill each other's waits, at a load that six or seven bear well.
+  A smaller advance did not help them, and nor did looking 600 s ahead for a shortage of slack. Asking for four jobs that share did.
+- **The test of slack changed no figure above.** Lateness in these queues comes after the admission that causes it. The test is for loads that rise, and for outages.
+  It is not "slack below zero": every job is behind after its start, so a full machine nearly always has such a job. It asks whether a job
+  would have slack after 200 s at its present pace. A job whose pace is unknown, as after a change of controller, counts as short.
+
+## What else counts fixed sizes
+
+- **Loans.** At first the idle room was also lent to jobs that grow beyond their fixed sizes. Loans are never taken back, so that could keep
+  a job from its fixed size for as long as the borrower ran, and it admitted nobody. Now only the queue sees the room.
+- **Owners' quotas,** since a quota that followed the load would mean a different number of jobs each minute.
+- **Backfill's spare cores** allow for a job's room becoming anything up to its fixed size. So hardly any are spare, and the first waiting job is never passed for them.
+
+## Why it is off
+
+Once a job is admitted, nothing sheds load until one ends. If all jobs' loads rise together, they are late, where a pool that can grow would add a machine.
