@@ -243,3 +243,10 @@ def test_a_shared_machine_is_replaced_only_if_half_of_its_jobs_find_it_slow(comp
     assert (slow in pool.cloud.running, len(pool.inventory.machines) - bought) == ((True, 0), (False, 1))[
         complaining > 1
     ]
+
+
+def test_a_new_job_that_has_waited_for_one_boot_takes_small_gaps_rather_than_wait_for_another() -> None:
+    pool = Pool(boot_s=(60, 60))
+    homes(pool, [5.0] * 4)
+    new = pool.submit("new", 2 * SLOTS + 2)
+    pool.until(lambda: new.size, within_s=60 + 15)

@@ -24,6 +24,7 @@ from ebbtide.scheduler.tenant import Tenant
 
 SHORT_SLACK_S = 15.0  # with less, a job that cannot catch up leaves machines that are slower than its first ones
 START_LEAD_S = 8.0  # a new job counts on machines launched up to this long after its submission
+CHOOSY_S = 30.0  # a new job that has waited this long, with no machine on its way, takes whatever gaps there are
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 MANY_RECOVERING = 2000  # workers. A pass that places so many does nothing else, since more are likely to follow.
 GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to go are given up
@@ -52,7 +53,8 @@ class Placement:
         # A new job waits for machines of its own only if they come soon. A mixed pool adds none while it has the cores.
         is_slow = any(supply.now - first.launched_at > supply.ledger.settings.boot_s for first in supply.in_queue[:1])
         may_wait = not is_slow and (supply.coming or not (supply.is_full or is_mixed))
-        self._picker = Picker(occupancy, supply.last_resort, bool(may_wait))
+        choosy_since = math.inf if not may_wait else -math.inf if supply.coming else supply.now - CHOOSY_S
+        self._picker = Picker(occupancy, supply.last_resort, choosy_since)
 
     def run(self, only_recoveries: bool = False) -> Work[bool]:
         """Returns False if it stopped early, in which case the free cores are owed to jobs that it did not reach."""

@@ -17,9 +17,9 @@ LEAST_PIECE = 0.5  # of a machine: a new job takes no smaller gap beside jobs th
 class Picker:
     """Adds workers to tenants, and takes them away. It uses the machines in `last` only when no other has room."""
 
-    def __init__(self, occupancy: Occupancy, last: Collection[str], may_wait: bool) -> None:
-        """A new job `may_wait` for larger gaps, since machines can be added soon."""
-        self._occupancy, self._last, self._may_wait = occupancy, last, may_wait
+    def __init__(self, occupancy: Occupancy, last: Collection[str], choosy_since: float) -> None:
+        """A new job that was submitted after `choosy_since` waits for larger gaps, since machines come soon."""
+        self._occupancy, self._last, self._choosy_since = occupancy, last, choosy_since
 
     def rooms(
         self, tenant: Tenant, count: int, wanted: bool = True, barred: Collection[str] | None = None
@@ -35,7 +35,8 @@ class Picker:
         # Where workers are squeezed in, each should go to another machine.
         limit = count if tenant.is_packed else occupancy.limit(tenant, tenant.size + count) if wanted else 1
         rooms = {m: room for m in workers if (room := occupancy.room(tenant, m, wanted))}
-        lacking, is_choosy = count, self._may_wait and demand.stage is Stage.NEW and tenant.whole
+        lacking = count
+        is_choosy = demand.stage is Stage.NEW and tenant.whole and demand.submitted_at > self._choosy_since
         for group in occupancy.candidates(tenant, wanted):
             for machine in (machine for machine in group if machine not in workers and machine not in barred):
                 room = occupancy.room(tenant, machine, wanted)

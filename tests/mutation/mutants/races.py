@@ -253,8 +253,8 @@ MUTANTS = [
         "tests/scheduler/test_bad_machines.py::test_a_recovery_leaves_many_suspects_at_once",
         (
             PLACEMENT,
-            "Picker(occupancy, supply.last_resort, bool(may_wait))",
-            "Picker(occupancy, set(), bool(may_wait))",
+            "Picker(occupancy, supply.last_resort, choosy_since)",
+            "Picker(occupancy, set(), choosy_since)",
         ),
     ),
     mutant(
