@@ -8,7 +8,7 @@ import pytest
 from msgspec import structs
 
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.client import RefusedError, upload
+from ebbtide.client import ClientError, RefusedError, upload
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.job.loading import shipping
 from ebbtide.protocol import api
@@ -70,6 +70,36 @@ def test_a_pattern_gives_each_jobs_result_by_its_name(client, case):
     client.submit_array(JobConfig("grow.py:Grow", params={"rate": "{index}"}, name="rated", array="3,5"))
     ebbtide("wait", "rated-*")
     assert json.loads(ebbtide("result", "rated-*", "--json")) == {"rated-3": 3, "rated-5": 5}
+
+
+PREPARES = """
+import numpy as np
+import ebbtide
+
+class Job(ebbtide.Job):
+    blocks = 1
+
+    def __init__(self, path, value):
+        np.save(path, np.full(3, value))
+        self.field = ebbtide.Input(path)
+
+    def setup(self, block):
+        return {}
+
+    def step(self, block, state):
+        return True
+
+    def result(self, block, state):
+        return int(self.field[0])
+"""
+
+
+def test_no_job_of_an_array_gets_the_input_that_another_has_made_under_the_same_name(client, case, tmp_path):
+    write(case, {"prepares.py": PREPARES})
+    (scratch := tmp_path / "scratch").mkdir()
+    params = {"path": str(scratch / "field.npy"), "value": "{index}"}
+    with pytest.raises(ClientError, match=r"field\.npy changed"):
+        client.submit_array(JobConfig("prepares.py:Job", params=params, unsaved=[str(scratch)], array="3,5"))
 
 
 def test_an_attached_run_in_another_directory_brings_its_files_there(case):

@@ -2,6 +2,7 @@
 
 import importlib
 import io
+import os
 import zipfile
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -76,7 +77,9 @@ def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFi
     """Adds the job's files and inputs to a submission that has no code yet."""
     is_large = files.size + len(files.plain) * shipping.ITEM_BYTES > INLINE_BYTES
     files = replace(files, own_logs=frozenset(output_files()))
-    if (packed := files.packed.get(key := repr(inputs))) is None:
+    # A job's constructor may have written an input anew, under the name that the last job of its array has used.
+    key = repr([(one, version_of(one.path), os.stat(one.path).st_ctime_ns) for one in inputs])
+    if (packed := files.packed.get(key)) is None:
         code = io.BytesIO()
         contents = "" if is_large else shipping.write(files, code)
         files.packed.clear()
