@@ -32,7 +32,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     start_s: float = 300.0  # the same for a new attempt, whose coordinator must first load the job's code
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
     save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints; `speed` shortens this one
-    save_share: float = SAVE_SHARE  # to keep to this, checkpoints are up to three times `save_every_s` apart
+    save_share: float = SAVE_SHARE  # to keep to this, checkpoints are up to 2.5 times `save_every_s` apart
     max_rollbacks: int = 10  # a job fails after this many in a row without progress
     retain_s: float | None = None  # if set, a job is deleted this long after it ended, with all that it stores
     max_ended_jobs: int | None = None  # if set, the jobs that ended first are deleted to keep to this number
