@@ -49,10 +49,10 @@ def worst_stretch_after_a_cliff(cliff, most):
     return max(stretches(workload, simulate(workload)).values())
 
 
+@pytest.mark.parametrize("most", [16, 48])
 @pytest.mark.parametrize("cliff", [60, 300, 900])
-def test_the_reserve_of_room_limits_what_a_cliff_costs(cliff):
-    """With none, the first case took 2.09. That they are late at all is a known issue."""
-    assert worst_stretch_after_a_cliff(cliff, 48) < 1.3
+def test_no_job_is_late_though_all_end_soon_after_one_cliff_and_every_boot_is_the_longest(cliff, most):
+    assert worst_stretch_after_a_cliff(cliff, most) <= 1.10
 
 
 def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():

@@ -26,12 +26,11 @@ ALWAYS_BUSY = 0.96  # a job that computes for more does not begin to share even 
 HYSTERESIS = 1.25  # a job that shares goes on doing so until it is this much tighter
 MOST_CROSSING = 0.02  # of its time may go on crossing the network, for a job to be spread over machines
 NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and decrypt
-# A job with no slack is given room for at least this part of its fixed size, in case its load leaps. That falls to
+# A job with no slack is given room for this part of its fixed size, in case its load leaps. That falls to
 # nothing as its slack comes to last for a boot.
-RESERVE, RESERVE_WITH_SPARE_RANKS = 0.75, 0.6
-BEHIND_S = (
-    15.0  # a job that is further behind takes more workers if it has spare ranks, or else does not begin to share
-)
+RESERVE = 0.95
+BEHIND_S = 15.0  # a job with spare ranks that is further behind takes more workers
+SHARES_FROM_S = 15.0  # any other job begins to share only with this much slack, in case that proves dear
 # A job that cannot catch up soon stops sharing if it takes this many times its allowed time, though it has room.
 DEAR, DEAR_FOR_S = 1.15, 20.0
 RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time,
@@ -88,23 +87,20 @@ class Adaptive:
             return f"it computes for {min(busy, 1):.0%} of its time, so it has little to lend"
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
-        is_behind = situation.slack_s(load) < -2 * BEHIND_S
-        if is_behind and situation.need is None and not situation.has_spare_ranks:
-            return "it is behind, and could not make up for waiting for cores"
+        if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < SHARES_FROM_S:
+            return f"it could not make up for waits for cores, so it lends them only from {SHARES_FROM_S:g} s of slack"
         return None
 
     def _loses_by_sharing(self, load: Load, situation: Situation) -> bool:
-        """Whether a job with no slack goes on losing time for want of whole cores, and not for want of room.
+        """Whether a job with no slack goes on losing time, though it has had room for nearly its fixed size.
 
         It is slow to conclude that. Its whole cores are lost to its neighbours, which may then lose time too.
         """
         recent, now, slack_s, machines = self._recent, situation.now, situation.slack_s(load), situation.machines_load
-        has_all_room = self._trend.need >= thresholds(slack_s, situation).upper * situation.limits.workers
-        may_grow = situation.size < situation.clamp(situation.limits.workers + 1)
-        has_all_room &= not (situation.has_spare_ranks and may_grow and slack_s > -2 * BEHIND_S)
         is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
         is_losing = situation.need is not None and slack_s < 0 and (recent.is_behind or self._trend.is_behind)
-        is_losing &= has_all_room or (is_dear and not situation.has_spare_ranks)
+        may_grow = situation.has_spare_ranks and situation.size < situation.clamp(situation.limits.workers + 1)
+        is_losing &= not (may_grow and slack_s > -2 * BEHIND_S)  # it tries more workers first
         patience_s = DEAR_FOR_S if is_dear and not situation.has_spare_ranks else situation.boot_s + NOTICE_S
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
         if now - self._losing_since > patience_s:
@@ -115,8 +111,7 @@ class Adaptive:
     def _share(self, load: Load, situation: Situation) -> Recommendation:
         fixed, need, slack_s = situation.limits.workers, self._trend.need, situation.slack_s(load)
         upper = thresholds(slack_s, situation).upper
-        reserve = RESERVE_WITH_SPARE_RANKS if situation.has_spare_ranks else RESERVE
-        cores = max(need / upper, reserve * fixed * min(1 - slack_s / (situation.boot_s + NOTICE_S), 1))
+        cores = max(need / upper, RESERVE * fixed * min(1 - slack_s / (situation.boot_s + NOTICE_S), 1))
         is_packed = self._crossing_part(load, situation) > MOST_CROSSING
         # A worker's ranks may run on several cores at once, but room is given for no more than one.
         has_grown = situation.size > fixed

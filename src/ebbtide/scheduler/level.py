@@ -22,7 +22,7 @@ FOLLOWING_WORKERS = 1.05  # the gap for which one more worker goes along
 OVERFULL_PART = 0.04  # of its cores: a machine that is planned for this much beyond them is relieved of any gap
 # The least time between a job's handoffs, and the least in pauses: to level machines, and to relieve an overfull one.
 STILL_S, STILL_PAUSES = 60.0, 50.0
-URGENT_STILL_S = 15.0
+URGENT_STILL_S, URGENT_PAUSES = 15.0, 40.0
 CHOICE = 8  # machines that a job considers, besides its own and one for each that it must spread to
 
 
@@ -51,12 +51,18 @@ class Leveller:
             self._spread(tenant)
             yield
         ready.sort(key=lambda tenant: not tenant.reasons)
-        for tenant in effort.step("level", [t for t in ready if t.reasons or self._still_s(t) >= URGENT_STILL_S]):
+        for tenant in effort.step("level", [t for t in ready if t.reasons or self._may_relieve(t)]):
             self._level(tenant)
             yield
 
     def _still_s(self, tenant: Tenant) -> float:
         return self._history.still_s(self._now, tenant.demand)
+
+    def _may_relieve(self, tenant: Tenant) -> bool:
+        """Whether it may be moved off an overfull machine. If it is behind, the pause may cost more than the wait."""
+        is_rested = self._still_s(tenant) >= URGENT_STILL_S
+        is_free = tenant.awaits_whole_cores or self._history.affordable(self._now, tenant.demand, URGENT_PAUSES)
+        return is_rested and is_free
 
     def _may_level(self, tenant: Tenant) -> bool:
         """Whether it may be moved for idle time alone."""
