@@ -1,6 +1,5 @@
 """The benchmark of jobs an hour: its arithmetic, its queues in virtual time, and one whole run of the smallest."""
 
-import dataclasses
 import subprocess
 import sys
 
@@ -26,8 +25,8 @@ def test_the_mix_fills_32_cores_under_mpiexec():
 
 @pytest.mark.parametrize("name", ["usual", "a fifth tight, wide swings", "large jobs"])
 def test_admission_by_load_finishes_more_jobs_than_packed_mpiexec_and_none_late(name):
-    score = simulated.measure(dataclasses.replace(simulated.QUEUES[name], jobs=20), 1, by_load=True)
-    assert score.while_waiting > (1.2 if name == "usual" else 1.05) and not score.late
+    score = simulated.measure(simulated.QUEUES[name], 1, by_load=True)
+    assert score.while_waiting > (1.2 if name == "usual" else 1.1) and not score.late
 
 
 def test_a_whole_run_gives_right_answers():
