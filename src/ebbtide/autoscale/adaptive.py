@@ -37,6 +37,16 @@ RETRY_S = 300.0  # a job that has lost time by sharing tries again after this lo
 RETRY_GAP_S = 0.02  # unless it waits more often than this, which explains the loss
 
 
+def why_tight(gap_s: float, busy: float, has_spare_ranks: bool, shares: bool = False) -> str | None:
+    """Why a job cannot lend its cores, if it waits every `gap_s` and computes for the part `busy` of its time."""
+    leniency = HYSTERESIS if shares else 1.0
+    if gap_s * leniency < LEAST_WAIT_GAP_S:
+        return f"it waits every {1000 * gap_s:.2g} ms, which is too often to lend cores"
+    if (busy > ALWAYS_BUSY and not shares) or ((1 - busy) * leniency < 1 - MOST_BUSY and not has_spare_ranks):
+        return f"it computes for {min(busy, 1):.0%} of its time, so it has little to lend"
+    return None
+
+
 @dataclass
 class Adaptive:
     """Sets a job's workers, and the room that it is given. With `lend` off, each worker keeps a whole core."""
@@ -76,15 +86,9 @@ class Adaptive:
         """What keeps the job from sharing cores, if anything."""
         if not (self.lend and situation.may_lend):
             return "it does not lend cores" if situation.may_lend else "each worker takes several cores"
-        trend, limits = self._trend, situation.limits
-        leniency = 1.0 if situation.need is None else HYSTERESIS
-        gap_s = self._gap_s(load, situation)
-        if gap_s * leniency < LEAST_WAIT_GAP_S:
-            return f"it waits every {1000 * gap_s:.2g} ms, which is too often to lend cores"
-        busy = trend.need * limits.stretch / limits.workers
-        is_always_busy = busy > ALWAYS_BUSY and situation.need is None
-        if is_always_busy or ((1 - busy) * leniency < 1 - MOST_BUSY and not situation.has_spare_ranks):
-            return f"it computes for {min(busy, 1):.0%} of its time, so it has little to lend"
+        busy = self._trend.need * situation.limits.stretch / situation.limits.workers
+        if why := why_tight(self._gap_s(load, situation), busy, situation.has_spare_ranks, situation.need is not None):
+            return why
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
         if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < SHARES_FROM_S:
