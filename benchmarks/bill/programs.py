@@ -14,8 +14,10 @@ from pathlib import Path
 from msgspec import Struct
 
 from benchmarks.programs import outcomes
-from benchmarks.programs.recipes import CASES, RECIPES, Recipe
+from benchmarks.programs.recipes import RECIPES, Recipe
 from ebbtide.job.process.environment import ENVIRONMENT
+from ebbtide.lab.estimate.figures import Figures
+from ebbtide.lab.estimate.watch import computing_s, read_figures, watching
 
 _TEALEAF = Recipe(
     "",
@@ -90,24 +92,24 @@ class Reference(Struct):
     seconds: float
     computing_s: list[float]  # of each rank, in no order
     printed: list[bytes]  # by each rank
+    figures: Figures | None = None  # as `ebbtide estimate` would save them
 
 
-def under_mpiexec(recipe: Recipe, folder: Path, cpus: list[int], needs_timer: bool = True) -> Reference:
-    """Runs in a copy of `folder`, with each rank on one of `cpus`. Unless it `needs_timer`, it times its own waits."""
+def under_mpiexec(recipe: Recipe, folder: Path, cpus: list[int]) -> Reference:
+    """Runs in a copy of `folder`, with each rank on one of `cpus`."""
     mpich = [str(Path(sys.executable).with_name("mpiexec"))]
     with tempfile.TemporaryDirectory() as top:
-        if timer := f"{top}/waits.so" if needs_timer else "":
-            subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", timer, CASES.with_name("waits.c")], check=True)
+        (logs := Path(top, "waits")).mkdir()
         script = f"""rank=${{PMI_RANK:-$OMPI_COMM_WORLD_RANK}} cpus=({" ".join(map(str, cpus))})
-            LD_PRELOAD={timer} COMPUTED_FILE={top}/computed exec taskset -c ${{cpus[rank]}} "$@" > {top}/$rank"""
+            exec taskset -c ${{cpus[rank]}} "$@" > {top}/$rank"""
         words = [*(shlex.split(outcomes.OPEN_MPI) if recipe.uses_open_mpi else mpich), "-n", str(recipe.ranks)]
         words += ["bash", "-c", script, "bash", *outcomes.command_of(recipe, folder)]
         copy, began = shutil.copytree(folder, Path(top, "copy")), time.monotonic()
-        variables = os.environ | ENVIRONMENT | {"TMPDIR": top}
+        variables = os.environ | ENVIRONMENT | {"TMPDIR": top} | watching(os.environ, logs)
         subprocess.run(words, cwd=copy, env=variables, stdin=subprocess.DEVNULL, check=True)
-        seconds, computed = time.monotonic() - began, Path(top, "computed").read_text().split()
+        seconds = time.monotonic() - began
         printed = [Path(top, str(rank)).read_bytes() for rank in range(recipe.ranks)]
-        return Reference(seconds, list(map(float, computed)), printed)
+        return Reference(seconds, computing_s(logs), printed, read_figures(folder.name, logs))
 
 
 def differences(recipe: Recipe, right: list[bytes], seen: list[bytes]) -> list[str]:

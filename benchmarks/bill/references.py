@@ -19,9 +19,7 @@ def time_lanes(lanes: list[list[Case]], is_reversed: bool = False) -> dict[str, 
     folders = {case.name: case.folder() for lane in lanes for case in lane}
 
     def run(lane: list[Case], first: int) -> dict[str, Reference]:
-        return {
-            case.name: under_mpiexec(case.recipe(), folders[case.name], cpus[first:], case.is_public) for case in lane
-        }
+        return {case.name: under_mpiexec(case.recipe(), folders[case.name], cpus[first:]) for case in lane}
 
     with ThreadPoolExecutor(len(lanes)) as threads:
         return {name: one for runs in threads.map(run, lanes, firsts) for name, one in runs.items()}

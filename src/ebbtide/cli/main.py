@@ -18,6 +18,7 @@ DEBUG_VARIABLE = "EBBTIDE_DEBUG"
 COMMANDS = {
     "Start here": {
         "demo": "demo.command:demo",
+        "estimate": "estimate:estimate",
         "up": "cluster:up",
         "down": "cluster:down",
         "dashboard": "cluster:dashboard",

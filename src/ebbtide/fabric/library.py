@@ -17,6 +17,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 FABRIC, PMI, BLOCK, LENGTHS = "libfabric.so.1", "libpmi.so", "libblock.so", "liblengths.so"
+WAITS = "libwaits.so"  # for `ebbtide estimate`
 SOURCES = Path(__file__).parent / "c"
 _BUILT = Path(__file__).parent / "built"
 # A saved process may load a library by the path that it was given before an upgrade. So this name must never change.
@@ -30,7 +31,7 @@ class BuildError(Exception):
 
 @functools.cache
 def library_folder() -> Path:
-    """The folder that holds the four libraries. In a checkout whose C has changed, this builds them first."""
+    """The folder that holds the libraries. In a checkout whose C has changed, this builds them first."""
     digest = hashlib.sha256(platform.machine().encode() + Path(__file__).read_bytes())
     for source in sorted([*SOURCES.glob("*.[ch]"), *SOURCES.glob("*.map")]):
         digest.update(source.read_bytes())
@@ -45,14 +46,14 @@ def library_folder() -> Path:
 def compile_into(folder: Path, compiler: Sequence[str]) -> None:
     """`compiler` is a command with its options, so that tests can build with sanitizers."""
     common = [*compiler, "-std=gnu11", "-D_GNU_SOURCE", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"]
-    small = {PMI: ["pmi.c"], BLOCK: ["block.c", "wire.c"], LENGTHS: ["lengths.c"]}
+    small = {PMI: ["pmi.c"], BLOCK: ["block.c", "wire.c"], LENGTHS: ["lengths.c"], WAITS: ["waits.c"]}
     separate = {name: [str(SOURCES / source) for source in sources] for name, sources in small.items()}
     fabric = sorted(set(map(str, SOURCES.glob("*.c"))).difference(*separate.values()))
-    linking = ["-pthread", "-ldl", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]
+    linking = ["-pthread", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]
     with tempfile.TemporaryDirectory() as cache:
         caches = dict.fromkeys(["ZIG_GLOBAL_CACHE_DIR", "ZIG_LOCAL_CACHE_DIR"], cache)
         for name, inputs in (FABRIC, fabric + linking), *separate.items():
-            command = [*common, *inputs, "-o", str(folder / name)]
+            command = [*common, *inputs, "-ldl", "-o", str(folder / name)]
             done = subprocess.run(command, env=os.environ | caches, capture_output=True, text=True)
             if done.returncode:
                 raise BuildError(f"the message library does not compile:\n{done.stderr}")

@@ -22,6 +22,7 @@ class Charges:
     round_trip_s: float = 0.0001  # between machines. A job that is on several loses half of it at each wait.
     # Iterations.
     exchanges: Mapping[str, int] = field(default_factory=EXCHANGES.copy)  # in an iteration, by the kind of job
+    waits: Mapping[str, float] = field(default_factory=dict)  # in an iteration, by the name of a job that was measured
     iteration_s: float = 0.0031  # of each worker's core in an iteration, with the next two
     block_s: float = 0.00012  # for each of its ranks
     exchange_s: float = 0.00005  # for each exchange of each of those ranks

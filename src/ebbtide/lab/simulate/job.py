@@ -59,7 +59,7 @@ class VirtualJob:
         self.used_s = 0.0  # core-seconds, with those that rollbacks have wasted
         self._rebalances, self._charges, self._machines = rebalances, charges, machines
         self._ranks, self._work_s = Ranks(job, seed), Costs(job, seed).work_s.tolist()
-        self._waits = charges.exchanges[job.kind] + 1
+        self._waits = charges.waits.get(job.name, charges.exchanges[job.kind] + 1)
         self._rank_bytes = job.blocks * job.block_bytes // self._ranks.count + charges.rank_bytes
         self._bias = random.Random(f"{seed}/{job.name}/baseline").lognormvariate(0, charges.baseline_error)
         self._fixed_speed = 0.0  # `mpiexec` would have kept the job's first machines, and waited for the slowest

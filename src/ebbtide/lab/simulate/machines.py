@@ -42,7 +42,7 @@ class Layout(NamedTuple):
     shares: bool
     serial_s: float
     latency_s: float  # of an iteration, in which no rank computes
-    waits: int  # in an iteration
+    waits: float  # in an iteration
     crowding: float  # its parallel work takes this much longer where other jobs keep all the shared cores busy
 
 
