@@ -43,6 +43,8 @@ states. For `solvers` they are the fleet's recorded runs of the same solvers on 
 
 `solvers` is forecast too high, at the edge of the target. A likely reason is that its Python jobs [run faster with three blocks a worker](where-the-bill-goes.md) than their programs do, which no ordinary run can show.
 
+The table is for the policy under which those bills were measured. Once a job with no slack was given more room, the forecasts became 1.01, and 1.00 to 1.03, with no change of their own.
+
 ## Long records
 
 A month of `sacct` has 2.6 million of the simulator's seconds. Compressing time would inflate boots and rounding, which are a good part of what is asked about. So a fleet that spans over two hours is simulated in twelve windows

@@ -58,7 +58,7 @@ def test_commands_and_their_options_exist(page):
             if isinstance(command, click.Group) and (words := found[2].split()):
                 command = command.commands[words[0]]
             known = {"--help", *(name for param in command.params for name in param.opts)}
-            assert set(re.findall(r"(?<= )--?[A-Za-z][\w-]*", found[2])) <= known, line
+            assert set(re.findall(r"(?<= )--?[A-Za-z][\w-]*", found[2].partition(" -- ")[0])) <= known, line
 
 
 @each_page
