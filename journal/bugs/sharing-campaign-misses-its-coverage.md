@@ -32,9 +32,9 @@ A stretch of 8 or 100 made every kind strike, but a reviewer (a model) judged th
 
 **Fix.** Under steering by load a job shares as soon as it has been measured. It needs no slack for that if it has spare ranks, as the campaign's Python jobs do.
 So the opening is gone, with its pins and its heavy job, and faults begin at once. The lanes that aim at shared cores stay, and so does each demand.
-The leader is now struck as a job begins or stops sharing, since no claim changes. With seed 1 and only 120 faults, on six overloaded cores, nine jobs came
-to share unaided, and every kind of fault on shared cores struck.
+The leader is now struck as a job begins or stops sharing, since no claim changes. In two runs on six overloaded cores, with the embedded stores, 9 and 12 jobs came
+to share unaided, and every kind of fault on shared cores struck. Seed 2, with 300 faults, met every other demand too.
 
-**Cost.** None. Timing is real, so a short run on a busy host can still miss a demand: that one struck no controller in mid-handoff, and no client started from a job.
+**Cost.** None. Timing is real, so a shorter run can still miss a demand. Seed 1, with 120 faults, struck no controller in mid-handoff, and no client started from a job.
 
 **Tests.** `tests/campaign/test_storm.py`, `tests/autoscale/test_adaptive.py`, and the campaign itself.
