@@ -26,7 +26,7 @@ MUTANTS = [
         "kind-flaps",
         "A job on the edge of being tight stays as it is",
         POLICY + "a_job_on_the_edge_of_being_tight_does_not_flap",
-        ("autoscale/adaptive.py", "is None else HYSTERESIS", "is None else 1.0"),
+        ("autoscale/adaptive.py", "HYSTERESIS if shares else 1.0", "1.0"),
     ),
     mutant(
         "shrinks-without-slack",
