@@ -42,6 +42,12 @@ job waited, and the late jobs of 120. Floors were 0.68 to 0.70. Jobs last about 
   It is not "slack below zero": every job is behind after its start, so a full machine nearly always has such a job. It asks whether a job
   would have slack after 200 s at its present pace. A job whose pace is unknown, as after a change of controller, counts as short.
 
+## The policy's own caution
+
+By default a job with no slack is given room for 0.95 of its fixed size, and one with one rank a core shares only from 15 s of slack. Both let it
+wait for a machine if its load leaps. Here none would come, so the setting lowers them to 0.75 and to 30 s behind. The table above is with those.
+Its first three columns are 1.205, 1.15 and 1.115 with the usual room, and 1.15, 1.11 and 1.07 with the usual 15 s. No job was late either way.
+
 ## What else counts fixed sizes
 
 - **Loans.** At first the idle room was also lent to jobs that grow beyond their fixed sizes. Loans are never taken back, so that could keep

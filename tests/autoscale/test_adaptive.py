@@ -203,3 +203,11 @@ def test_a_short_job_that_starts_in_a_crowd_and_is_rolled_back_shares_cores_befo
     advised.solver.now += 15 + 25
     while not advised.step().sharing:
         assert advised.solver.now < 300
+
+
+def test_a_job_lends_sooner_and_more_in_a_pool_that_admits_by_load():
+    usual, by_load = Advised(ranks=32), Advised(ranks=32)
+    by_load.facts["admit_by_load"] = True
+    assert usual.run(25)[-1].sharing is None
+    sharing = by_load.run(25)[-1].sharing
+    assert sharing.cores <= 24 and sharing.gain == pytest.approx(0.1, abs=0.04)

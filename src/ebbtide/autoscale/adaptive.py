@@ -31,6 +31,8 @@ NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and
 RESERVE = 0.95
 BEHIND_S = 15.0  # a job with spare ranks that is further behind takes more workers
 SHARES_FROM_S = 15.0  # any other job begins to share only with this much slack, in case that proves dear
+# A pool that admits by load takes the risk of a leap, since no machine would come. Its jobs lend more, and sooner.
+RESERVE_BY_LOAD, SHARES_BY_LOAD_FROM_S = 0.75, -30.0
 # A job that cannot catch up soon stops sharing if it takes this many times its allowed time, though it has room.
 DEAR, DEAR_FOR_S = 1.15, 20.0
 RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time,
@@ -91,8 +93,9 @@ class Adaptive:
             return why
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
-        if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < SHARES_FROM_S:
-            return f"it could not make up for waits for cores, so it lends them only from {SHARES_FROM_S:g} s of slack"
+        from_s = SHARES_BY_LOAD_FROM_S if situation.admit_by_load else SHARES_FROM_S
+        if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < from_s:
+            return f"it could not make up for waits for cores, so it lends them only from {from_s:g} s of slack"
         return None
 
     def _loses_by_sharing(self, load: Load, situation: Situation) -> bool:
@@ -115,7 +118,8 @@ class Adaptive:
     def _share(self, load: Load, situation: Situation) -> Recommendation:
         fixed, need, slack_s = situation.limits.workers, self._trend.need, situation.slack_s(load)
         upper = thresholds(slack_s, situation).upper
-        cores = max(need / upper, RESERVE * fixed * min(1 - slack_s / (situation.boot_s + NOTICE_S), 1))
+        reserve = RESERVE_BY_LOAD if situation.admit_by_load else RESERVE
+        cores = max(need / upper, reserve * fixed * min(1 - slack_s / (situation.boot_s + NOTICE_S), 1))
         is_packed = self._crossing_part(load, situation) > MOST_CROSSING
         # A worker's ranks may run on several cores at once, but room is given for no more than one.
         has_grown = situation.size > fixed

@@ -39,6 +39,7 @@ class Situation(Struct, frozen=True):
     ending_s: float = 0.0  # what storing a large job's final states is expected to take
     reserved_bytes: int = 0  # for all of its ranks, however little they take so far
     may_lend: bool = True  # false if each worker takes several slots
+    admit_by_load: bool = False  # as in `PoolConfig`
 
     @property
     def has_spare_ranks(self) -> bool:

@@ -235,6 +235,7 @@ class World:
                 machines_load=run.machines_load if run.need else None,
                 ranks=job.job.ranks(),
                 round_trip_s=self._charges.round_trip_s,
+                admit_by_load=self._settings.admit_by_load,
             )
             run.recommendation = run.policy.decide(job.load(), situation)
             run.decided_after, run.demand = job.totals.iterations, None

@@ -48,6 +48,7 @@ def _run_policy(job: Job, now: float, load: Load) -> None:
         slot_memory_bytes=context.sizes.slot_memory_bytes * job.width,
         reserved_bytes=job.spec.rank_bytes * job.spec.blocks,
         may_lend=job.width == 1,
+        admit_by_load=context.admit_by_load,
         need=job.tasks.record.need,
         machines_load=job.sizing.machines_load if job.tasks.record.need else None,
         ranks=job.spec.blocks,
