@@ -1,5 +1,7 @@
 """How the controller records, announces, shows and charges shared cores. A test stands in for the policy."""
 
+import dataclasses
+
 import msgspec
 import pytest
 
@@ -153,3 +155,18 @@ def test_a_sharing_job_is_explained_by_its_machines_load_even_at_its_limits(worl
     world.run(5)
     why = views.explanation(world.core, world.now, world.core.jobs[job], [])
     assert f"{load:.2f}, {growing}" in why.not_growing and f"{load:.2f}, {shrinking}" in why.not_shrinking
+
+
+@pytest.mark.parametrize("admit_by_load", [False, True])
+def test_a_pool_that_admits_by_load_starts_a_job_in_the_room_that_another_leaves(admit_by_load: bool) -> None:
+    world, told = World(max_machines=1), []
+    pool = msgspec.structs.replace(world.setup.pool, admit_by_load=admit_by_load)
+    world.setup = dataclasses.replace(world.setup, pool=pool)
+    world.take_over()
+    job, policy = world.start(SLOTS, policy="adaptive"), Told(SLOTS, None)
+    advice = Recommendation(SLOTS, "as told", slack_s=20, sharing=Sharing(SLOTS / 2, 1, 1, gain=0.05))
+    policy.decide = lambda load, situation: told.append(situation.admit_by_load) or advice
+    world.core.jobs[job].sizing.policy = policy
+    new = world.submit(SLOTS // 2, name="new")
+    world.run(10)
+    assert world.status(new).state == ("running" if admit_by_load else "queued") and set(told) == {admit_by_load}
