@@ -1,5 +1,7 @@
 # Allocating by claims
 
+Its design has been replaced by [steering by measured load](steering-by-load.md).
+
 With shared cores, the allocator counts three things on each machine: the cores that jobs want, the cores that they are
 guaranteed, and the cores that their memory ties up. The first version of that passed the old tests, which have only
 whole cores. This is what a fuzzer then found, and what it cost to make the passes quick.

@@ -1,5 +1,7 @@
 # Claims and shapes: the policy for shared cores
 
+Its design has been replaced by [steering by measured load](steering-by-load.md).
+
 Figures are simulated unless they say otherwise. `desk`, `thrash` and the like are the sample workloads; `fleet:50` is every
 eighth job of `fleet`. Small pools are chaotic: a change that should not matter moves `desk` by up to 1%, and one that sends a
 job back to whole cores by 10%.

@@ -1,5 +1,7 @@
 # Lodging in idle time
 
+Its design has been replaced by [steering by measured load](steering-by-load.md).
+
 ## The problem
 
 On [uneven machines](uneven-machines.md) every job stays at home, and the fleet billed 1.00 of `mpiexec`. Jobs with serial phases leave about 15 cores idle between them. We had put a guest's cost at 5% of its host's time for each core,

@@ -1,5 +1,7 @@
 # Sharing cores on machines that differ in speed
 
+Its design has been replaced by [steering by measured load](steering-by-load.md).
+
 ## The problem
 
 [The first whole fleet of processes](fleet-of-processes.md) billed 365 machine-minutes, 1.07 of `mpiexec`'s, where the simulator had said 280. Its policy's inputs were logged every few seconds. They showed:
