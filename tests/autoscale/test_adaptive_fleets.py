@@ -60,16 +60,20 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
-def stretches_in_a_drought():
+def stretches_in_a_drought(machines=0):
     """By its cliff, the first job has earned the slack to give up the machines that it will need."""
     first = replace(job("first", [(0, 3.0), (2000, 3.0), (2001, 150.0)], 0.6, 2400, most=96), workers=48)
-    dry = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(4)), capacity=[(0, 60), (150, 0)])
+    dry = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(4)), capacity=[(0, 60), (150, machines)])
     return stretches(dry, simulate(dry))
 
 
 def test_in_a_drought_no_job_starves_and_the_one_whose_work_has_leapt_is_the_latest():
     pressed = stretches_in_a_drought()
     assert 1.10 < max(pressed.values()) == pressed["first"] < 1.5
+
+
+def test_the_same_leap_makes_no_job_late_if_the_cloud_has_machines():
+    assert max(stretches_in_a_drought(machines=60).values()) <= 1.10
 
 
 def test_a_job_that_cannot_be_saved_makes_no_other_late():

@@ -45,9 +45,9 @@ def worst_stretch_where_fixed_is_on_time(*world):
     return max(stretch for (stretch, _), (fixed, _) in both if fixed <= 1.10)
 
 
-@pytest.mark.parametrize("overhead_s", [0.002, 0.04])
-def test_a_job_with_slack_in_hand_stays_on_time_if_sharing_becomes_a_little_dear(overhead_s):
-    assert worst_stretch_where_fixed_is_on_time(False, overhead_s, 0.1, 400) <= 1.10
+@pytest.mark.parametrize(("overhead_s", "from_s"), [(0.002, 0), (0.07, 0), (0.002, 400), (0.04, 400), (0.07, 400)])
+def test_a_job_stays_on_time_if_sharing_is_a_little_dear(overhead_s, from_s):
+    assert worst_stretch_where_fixed_is_on_time(False, overhead_s, 0.1, from_s) <= 1.10
 
 
 @pytest.mark.parametrize("wait_s", [0.3, 0.4])
@@ -60,5 +60,5 @@ def test_it_still_shares_once_it_has_the_slack_and_goes_on_if_that_is_cheap():
     assert all(shares for _, shares in history("adaptive", False, 0.002, 0.03)[350:])
 
 
-def test_it_does_not_share_while_it_is_far_behind():
-    assert not any(shares for _, shares in history("adaptive", False, 0.002, 0.0, outage_s=200))
+def test_it_does_not_share_while_it_is_behind():
+    assert not any(shares for _, shares in history("adaptive", False, 0.002, 0.0, outage_s=100))

@@ -1,5 +1,6 @@
 """Known issues of the allocator, the baseline and the simulator."""
 
+from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -51,8 +52,7 @@ def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_fi
 
 
 @pytest.mark.xfail(reason="a job shares before it has the slack to wait for whole cores again", strict=True)
-@pytest.mark.parametrize("wait_s", [0.1, 0.25, 0.4])
-@pytest.mark.parametrize("overhead_s", [0.002, 0.04, 0.07])
+@pytest.mark.parametrize(("overhead_s", "wait_s"), [(0.04, 0.1), *product([0.002, 0.04, 0.07], [0.25, 0.4])])
 def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(overhead_s, wait_s):
     assert max(worst_stretch_where_fixed_is_on_time(False, overhead_s, wait_s, from_s) for from_s in (0, 400)) <= 1.10
 
