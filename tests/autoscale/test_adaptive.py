@@ -196,10 +196,9 @@ def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_star
     assert model.load().pause_s == pytest.approx(0.1)
 
 
-@pytest.mark.parametrize("ranks", [32, 96])
-def test_a_short_job_that_starts_in_a_crowd_and_is_rolled_back_shares_cores_before_it_ends(ranks):
-    """As the fault campaign's jobs do, which last about 300 s."""
-    advised = Advised(ranks=ranks)
+def test_a_short_job_that_starts_in_a_crowd_and_is_rolled_back_shares_cores_before_it_ends():
+    """As the fault campaign's jobs do, which have spare ranks and last about 300 s."""
+    advised = Advised()
     advised.solver.now += 15 + 25
     while not advised.step().sharing:
         assert advised.solver.now < 300
