@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from ebbtide.autoscale.adaptive import FIRST_S, LEAST_WAIT_GAP_S
-from ebbtide.autoscale.policy import PEAK_MEMORY, Recommendation, Situation
+from ebbtide.autoscale.policy import PEAK_MEMORY, MachinesLoad, Recommendation, Situation
 from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
 from ebbtide.scheduler.plan import Stage, demand_of
@@ -210,3 +210,10 @@ def test_a_job_lends_sooner_and_more_in_a_pool_that_admits_by_load():
     assert usual.run(25)[-1].sharing is None
     sharing = by_load.run(25)[-1].sharing
     assert sharing.cores <= 24 and sharing.gain == pytest.approx(0.1, abs=0.04)
+
+
+def test_a_machine_whose_jobs_need_more_than_all_of_it_is_shown_above_the_upper_threshold():
+    advised = Advised()
+    advised.facts["machines_load"] = MachinesLoad(1.62, 2.43)
+    last = advised.run(30)[-1]
+    assert last.sharing and last.lower < last.upper < 1 < last.load

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from msgspec import structs
 
 from ebbtide.autoscale.policy import MOST_CORES, Recommendation, Sharing, Situation
-from ebbtide.autoscale.thresholds import LOWER_PART, NOTICE_S, MovingAverage, thresholds
+from ebbtide.autoscale.thresholds import HIGHEST, LOWER_PART, NOTICE_S, MovingAverage, thresholds
 from ebbtide.autoscale.whole_cores import WholeCores
 from ebbtide.model.load import Load
 
@@ -132,6 +132,7 @@ class Adaptive:
         sharing = Sharing(cores, need, self._recent.use, least, is_packed, situation.has_spare_ranks, gain)
         # A machine's thresholds are those of all its jobs together.
         present, upper = situation.machines_load or (need / fixed, upper)
+        upper = min(upper, HIGHEST)  # a job that has lost workers is given less room than it needs
         lower = LOWER_PART * upper
         reason = (
             f"it needs {need:.1f} shared cores to keep pace, and is given room for {cores:.1f};"
