@@ -38,7 +38,8 @@ job waited, and the late jobs of 120. Floors were 0.68 to 0.70. Jobs last about 
 - **Most of the gain comes from the running jobs' room.** The advance adds 0.02 to 0.03 on one machine, and 0.01 to 0.02 on three.
 - **The late jobs came from a few large ones filling a machine.** Three or four jobs too seldom fill each other's waits, at a load that six or seven bear well.
   A smaller advance did not help them, and nor did looking 600 s ahead for a shortage of slack. Asking for four jobs that share did.
-- **The test of slack changed no figure above.** Lateness in these queues comes after the admission that causes it. The test is for loads that rise, and for outages.
+- **The test of slack changed no figure above.** Lateness in these queues comes after the admission that causes it. Even when loads leapt it
+  made no difference, since the rooms then fill the machine anyway. It remains for losses that the rooms do not show, such as outages and slow neighbours.
   It is not "slack below zero": every job is behind after its start, so a full machine nearly always has such a job. It asks whether a job
   would have slack after 200 s at its present pace. A job whose pace is unknown, as after a change of controller, counts as short.
 
@@ -58,3 +59,22 @@ Its first three columns are 1.205, 1.15 and 1.115 with the usual room, and 1.15,
 ## Why it is off
 
 Once a job is admitted, nothing sheds load until one ends. If all jobs' loads rise together, they are late, where a pool that can grow would add a machine.
+When we tripled all running jobs' parallel work at once, 1, 3 and 5 of them were late in three queues, at up to 1.14. With the setting off, none was.
+
+## The result
+
+`python -m benchmarks.throughput simulated`, with seeds 1 to 3, and with `--off` for the first. No job was late.
+
+| queue | off | while any job waited | to the end of the last job | worst stretch |
+| --- | --- | --- | --- | --- |
+| sizes 3 to 8 | 0.89 | 1.241, 1.242, 1.246 | 1.11 to 1.16 | 1.083 |
+| a fifth tight, swings of 60% | 0.89 | 1.14 to 1.22 | 1.02 to 1.16 | 1.084 |
+| sizes 4 to 16 | 0.91 | 1.12 to 1.18 | 1.08 to 1.15 | 1.085 |
+| 40 minutes, swings of 50% | 0.89 | 1.27 to 1.28 | 1.16 to 1.19 | 1.089 |
+| four machines | 0.93 | 1.27 | 1.02 to 1.10 | 1.084 |
+
+So jobs of ten minutes fall just short of 1.25, and longer ones pass it. The second figure includes the time in which the machine runs empty,
+which perfect packing is spared, and says more about the queue's length than about admission.
+
+**A run on real cores is yet to come.** `python -m benchmarks.throughput clocked` makes it. The simulator works with averages over a second, so it may
+understate how long ranks queue for cores, and the margin to 1.10 is small.
