@@ -2,6 +2,7 @@
 
 import itertools
 from collections import Counter
+from concurrent.futures import Executor, Future
 from contextlib import ExitStack, contextmanager
 from types import SimpleNamespace
 from unittest.mock import patch
@@ -14,7 +15,7 @@ from ebbtide.protocol.api import ENDED
 from ebbtide.runtime.actions import Note
 from ebbtide.runtime.coordinator import checkpointer, copies, waves
 from ebbtide.scheduler.ledger_records import LAUNCHES, MACHINES
-from ebbtide.store import checkpoint, markers, origin
+from ebbtide.store import checkpoint, chunks, markers, origin
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.transport.identity import Identity
 from tests.sim.aims import Aims
@@ -32,6 +33,21 @@ BEGINNING = 1_000_000.0
 BOOT_S = 2.0, 8.0  # policy seconds
 SAVE_OFTEN_S = 2.0  # policy seconds, for a world whose short jobs are to make many fast copies
 PATIENCE_S = 600.0  # from the healing of the last fault to the end of everything
+
+
+class InPlace(Executor):
+    """Does a transfer at once. On a busy host, each handoff to a real thread would wait for a core."""
+
+    def __init__(self, threads):
+        pass
+
+    def submit(self, call, /, *args):
+        future = Future()
+        try:
+            future.set_result(call(*args))
+        except Exception as error:
+            future.set_exception(error)
+        return future
 
 
 class World:
@@ -67,6 +83,7 @@ class World:
         with ExitStack() as stack:
             nonces = SimpleNamespace(token_hex=lambda _: f"{next(self.numbers):x}")
             changes = [(checkpoint, "secrets", nonces), (markers, "secrets", nonces)]
+            changes += [(chunks, "ThreadPoolExecutor", InPlace)]
             origins = itertools.count(1)
             changes += [(origin, "secrets", SimpleNamespace(token_hex=lambda _: f"{next(origins):016x}"))]
             changes += [(waves, "LOCAL_BYTES_PER_S", 300), (waves, "REMOTE_BYTES_PER_S", 300)] * in_waves
