@@ -71,7 +71,7 @@ Before, `strace` counted 1,400 calls a second, and nine in ten served reads of `
 `os.open`, and 79 µs on descriptors that are kept open. The last would gain another 0.04%, for two descriptors a process, and was not built.
 
 **Samples** of the ranks' sleeps came ten times a second, at 0.75 ms each, and a solver never sleeps. The gap is now a hundredth of the time
-since a rank was last found asleep or arrived, between 0.1 and 0.4 s. A find counts for 0.1 s whatever the gap, so the baseline can only lose, and by under 1%.
+since a rank was last found asleep or arrived, between 0.1 and 1 s (the figures here were taken with a limit of 0.4 s). A find counts for 0.1 s whatever the gap, so the baseline can only lose, and by under 1%.
 Counting the whole gap would be fair on average, but the clock follows the luckiest rank. A rank that had just ended its step could pass
 for one that sleeps, so the worker now reads its reply first.
 

@@ -35,7 +35,7 @@ def sample_for(monkeypatch, seconds, is_asleep):
 
 def test_ranks_that_never_sleep_are_seldom_sampled(monkeypatch):
     samples, _ = sample_for(monkeypatch, 1000, lambda _: False)
-    assert 2000 < samples < 3000
+    assert 1000 < samples < 1500  # one a second, and more in the first 100 s
 
 
 @pytest.mark.parametrize(("sleep_s", "period_s"), [(0.02, 0.2), (0.05, 10), (1, 2), (1, 30), (5, 50), (100, 300)])
