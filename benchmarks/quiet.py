@@ -5,18 +5,13 @@ time, or with allowance for the host. Further arguments go to pytest, as in `-k 
 """
 
 import argparse
+import json
 import os
 import subprocess
 import sys
 
 import pytest
 
-from benchmarks.held_sweep import HeldSweep
-from ebbtide.cli.demo.plan import make_plan
-from ebbtide.cluster.cluster import up
-from ebbtide.protocol.api import ENDED
-from tests.cli.test_demo import ITERATIONS
-from tests.conftest import eventually
 from tests.fabric.harness import run_ranks
 from tests.fabric.test_calls import OPEN_MPI_4
 from tests.live import test_ranks_as_processes as main_job
@@ -36,24 +31,13 @@ def test_an_alarms_handler_ends_open_mpi_a_second_into_a_wait(build):
     assert run_ranks([build("rare_calls.c", compiler=OPEN_MPI_4), "finalize_in_handler"], 2) == [""] * 2
 
 
-@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its need", "its workers"])
-def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(tmp_path, options):
-    """The lull lasts until the job has shrunk, and the swell until it has grown. On busy cores it earns no slack."""
-    plan = make_plan(4, ITERATIONS)
-    solver = plan.solvers[-1]
-    with up(plan.cluster(tmp_path / "cluster")) as cluster, cluster.client() as client:
-        params = solver.params | {"swell_file": str(tmp_path / "swell")}
-        job = client.submit(HeldSweep, params, workers=solver.workers, policy_options=options).id
-
-        def cores():
-            status = client.job(job)
-            assert status.state not in ENDED, client.explain(job).decisions
-            return status.claim or status.workers
-
-        fewer = eventually(lambda: (held := cores()) <= solver.workers / 2 and held, 120)
-        (tmp_path / "swell").touch()
-        eventually(lambda: cores() >= fewer + 1, 120)
-        client.cancel(job)
+@pytest.mark.timeout(400)
+def test_the_demo_saves_while_machines_go_and_come_and_one_is_lost():
+    demo = json.loads(subprocess.check_output([sys.executable, "-m", "ebbtide", "demo", "--cores", "4", "--json"]))
+    assert demo["same_bits"] and not demo["late"]
+    assert demo["machine_minutes"] <= 0.85 * demo["fixed_machine_minutes"]
+    assert demo["killed_machine"] and demo["released_machines"] >= 1
+    assert demo["added_machines"] >= 2  # one of them may only replace the killed one
 
 
 def test_a_short_replay_is_billed_at_most_two_minutes_on_each_machine(tmp_path):

@@ -1,79 +1,57 @@
-"""The demo: its report, and in virtual time that the policy resizes its work. `benchmarks.quiet` uses real time."""
+"""The demo: its answer and its report, and in virtual time that machines go and come. `benchmarks.quiet` times it."""
 
+import dataclasses
 import json
-import math
 
-import numpy as np
 import pytest
 
 from ebbtide.cli.demo.command import print_comparison
-from ebbtide.cli.demo.plan import PERIODS, SPEED, make_plan
-from ebbtide.cli.demo.run import Comparison, JobComparison
-from ebbtide.examples.mpi import sweep
-from ebbtide.job.spec import Limits
-from tests.autoscale.rig import Solver, Steered
+from ebbtide.cli.demo.plan import SPEED, STRIP_S, Plan
+from ebbtide.cli.demo.run import Comparison
+from ebbtide.examples.mpi import flame
+from ebbtide.lab.simulate.charges import Charges
+from ebbtide.lab.simulate.run import simulate
+from ebbtide.lab.workload.format import Cloud, Job, Workload
 from tests.conftest import run_command
-
-ITERATIONS = dict.fromkeys(PERIODS, 20)
 
 
 @pytest.mark.story
-def test_the_demo_checks_its_answers_and_says_that_time_is_shortened(tmp_path, monkeypatch):
+def test_the_demo_checks_its_answer_and_says_what_its_figures_are_worth(tmp_path, monkeypatch):
     monkeypatch.setenv("TMPDIR", str(tmp_path))
-    done = run_command("demo", "--seconds", 4, "--cores", 2, "--json", cwd=tmp_path)
+    done = run_command("demo", "--seconds", 6, "--cores", 2, "--json", cwd=tmp_path)
     comparison = json.loads(done.stdout)
-    assert [job["same_bits"] for job in comparison["jobs"]] == [True] * 3
-    assert comparison["machine_minutes"] > 0 and comparison["fixed_machine_minutes"] > 0
-    assert "shortened" in done.stderr
+    assert comparison["same_bits"]
+    assert comparison["machine_minutes"] >= 2 * 2  # each machine's boot and its started minutes
+    assert comparison["fixed_machine_minutes"] == pytest.approx(2 * comparison["fixed_time_s"] * SPEED / 60)
+    assert "shortened" in done.stderr and "It was chosen for that" in done.stderr
     assert list(tmp_path.glob("ebbtide-demo-*")) == []
 
 
 @pytest.mark.parametrize("is_bad", [False, True])
 def test_the_report_owns_up_to_each_bad_outcome(capsys, is_bad):
-    job = JobComparison("flame", 4, 2, 4, 1, 1, 0, 12.0 if is_bad else 10.5, 10.0, late=is_bad, same_bits=not is_bad)
-    print_comparison(Comparison([job], None if is_bad else "m-1", 50 if is_bad else 30, 40))
+    time_s, minutes, killed = (12.0, 50, None) if is_bad else (10.5, 30, "m-1")
+    print_comparison(Comparison(time_s, 10.0, is_bad, not is_bad, minutes, 40.0, 1, 1, killed, 0))
     report = capsys.readouterr().out
     assert [said in report for said in ("LATE", "DIFFERENT", "25% MORE", "No machine was killed")] == [is_bad] * 4
 
 
-@pytest.mark.parametrize("cores", range(2, 41))
-def test_the_cloud_holds_the_fixed_sizes_and_no_more_cores_than_were_given(cores, tmp_path):
-    plan = make_plan(cores, ITERATIONS)
-    cloud = plan.cluster(tmp_path).cloud
-    ((_, machines),) = cloud.capacity
-    for turn in plan.turns:  # an idle core would be billed to `mpiexec`
-        assert sum(solver.workers for solver in turn) == machines * cloud.slots_per_machine <= cores
+@pytest.mark.parametrize("cores", range(2, 33))
+def test_the_cloud_has_exactly_the_cores_that_mpiexec_had(cores, tmp_path):
+    cloud = Plan(cores, 480, 100).cluster(tmp_path).cloud
+    assert cloud.quota * cloud.slots_per_machine == cores
+    assert cloud.quota >= 2, "no machine could go"
 
 
-class Swelling(Steered):
-    """The job of a four-core demo, in virtual time. `level` gives the load of all but its hot blocks, from 0 to 1."""
-
-    def __init__(self, level, options):
-        solver = make_plan(4, ITERATIONS).solvers[-1]
-        blocks, self.level = solver.params["blocks"], level
-
-        def costs_s(iteration):
-            levels = np.where(np.arange(blocks) < sweep.HOT * blocks, 1, self.level(iteration))
-            return 0.1 * SPEED / sweep.BATCHES_PER_RANK * float(sweep.SWING) ** (levels - 1)
-
-        limits = Limits(solver.workers, 1, solver.workers)
-        made_up = Solver(blocks, limits, lambda iteration: costs_s(iteration).sum(), costs_s, 0.01, per_machine=2)
-        super().__init__(made_up, options=options)
-
-    @property
-    def cores(self):
-        return self.recommendation.sharing.claim if self.recommendation.sharing else self.solver.size
-
-
-@pytest.mark.parametrize("options", [{}, {"lend": 0}], ids=["its claim or its workers", "its workers"])
-def test_the_demos_job_shrinks_in_a_lull_and_grows_in_a_swell(options):
-    job = Swelling(lambda _: 0, options)
-    assert (fewer := job.run(120 * SPEED).cores) <= 2
-    job.level = lambda _: 1
-    assert job.run(120 * SPEED).cores >= fewer + 1
-
-
-def test_the_default_policy_grows_and_shrinks_the_job_of_a_four_core_demo():
-    job = Swelling(lambda iteration: math.sin(math.pi * iteration / 120) ** 2, {})
-    steps = np.diff([job.run(SPEED).solver.size for _ in range(270)])
-    assert steps.min() < 0 < steps.max()
+def test_machines_go_and_come_back_within_the_run_of_a_four_core_demo():
+    """A simulated job of the demo's shape. A start or a move takes real time, so the demo's clock makes it dearer."""
+    plan, usual = Plan(4, 480, 100), dataclasses.asdict(Charges())
+    factors = {name: 1 / SPEED if name.endswith("_per_s") else SPEED for name in usual if name.endswith("_s")}
+    charges = Charges(**{name: usual[name] * factor for name, factor in factors.items()})
+    size, steps, strip_s = plan.cores, plan.iterations, STRIP_S * SPEED
+    # The first strip's work is serial, in that the others wait for it. So is the sensor, which here takes a core too.
+    flares = [(step, (flame.burning_strips(size, step / steps) - 1) * strip_s) for step in range(steps)]
+    job = Job("demo", "stencil", 0, size, 1, size, steps, plan.ranks, 1024, flares, flame.SENSOR_S * SPEED + strip_s)
+    workload = Workload("demo", 1, Cloud(plan.slots_per_machine, (60, 60), [(0, plan.machines)]), [job], [])
+    report = simulate(workload, charges=charges)
+    held = [machines for at_s, machines in report.details["pool"] if at_s < report.jobs[0].finished_s]
+    assert held[:3] == [2, 1, 2]

@@ -1,1 +1,1 @@
-"""`ebbtide demo`: real solvers under `mpiexec`, and then on a real cluster that loses a machine."""
+"""`ebbtide demo`: a real solver under `mpiexec`, and then on a real cluster that loses a machine."""

@@ -1,4 +1,4 @@
-"""The demo command, which times a pilot, runs the solvers under `mpiexec` and on a cluster, and compares the two."""
+"""The demo command, which runs a solver under `mpiexec` and on a cluster, and compares the two."""
 
 import contextlib
 import os
@@ -18,23 +18,28 @@ from ebbtide.cli.output import Bar
 if TYPE_CHECKING:
     from ebbtide.cli.demo.run import Comparison
 
-POLL_S = 0.25
+POLL_S = 0.5
+USUAL_CORES = 4
+CANNOT_SAVE = (
+    "Not every job can save. One that computes evenly on all its cores has nothing to give back, one that exchanges\n"
+    "messages every few milliseconds keeps whole cores, and one of a few minutes is over before it has paid for a move."
+)
 
 
 @click.command()
 @click.option(
-    "--seconds", type=Number(min=2, max=3600), default=60, show_default=True, help="About how long each job computes."
+    "--seconds", type=Number(min=2, max=3600), default=120, show_default=True, help="About how long mpiexec takes."
 )
-@click.option("--cores", type=click.IntRange(min=2), help="The most to use. [default: three in four, from 4 to 24]")
+@click.option("--cores", type=click.IntRange(min=2, max=32), help="How many to use. [default: 4, or all if fewer]")
 @json_option
 def demo(seconds: float, cores: int | None, as_json: bool) -> None:
-    """Watch real solvers grow, shrink and lose a machine, beside mpiexec."""
+    """Watch machines go and come as a real solver's load swings, beside mpiexec."""
     # The cluster's services outlive their starter, so every way of ending must unwind as Ctrl-C does.
     for number in (signal.SIGTERM, signal.SIGHUP):
         signal.signal(number, signal.default_int_handler)
     began = time.monotonic()
     available = len(os.sched_getaffinity(0))
-    cores = cores or min(max(available * 3 // 4, 4), max(available, 2))
+    cores = cores or min(max(available, 2), USUAL_CORES)
     if cores > available:
         output.remark(f"With only {output.count(available, 'core')}, mpiexec's ranks spin, which flatters Ebbtide.")
     if (load := os.getloadavg()[0]) > (os.cpu_count() or 1) / 2:
@@ -46,69 +51,56 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     else:
         print_comparison(comparison)
         click.echo(
-            f"\nMeasured just now, in {output.duration(time.monotonic() - began)}; other work on this host shows in "
-            "these figures.\nNext: `ebbtide up`, then `ebbtide run -n RANKS -- PROGRAM`."
+            f"\n{CANNOT_SAVE}\n\nMeasured just now, in {output.duration(time.monotonic() - began)}; other work on this "
+            "host shows in these figures.\nNext: `ebbtide up`, then `ebbtide run -n RANKS -- PROGRAM`."
         )
-    sys.exit(0 if all(job.same_bits for job in comparison.jobs) else 1)
+    sys.exit(0 if comparison.same_bits else 1)
 
 
 def _measure(cores: int, seconds: float, folder: Path) -> "Comparison":
-    from ebbtide.cli.demo.reference import plan_for, run_references
-    from ebbtide.cli.demo.run import Turn, compare
+    from ebbtide.cli.demo.plan import plan_for
+    from ebbtide.cli.demo.reference import run_reference
+    from ebbtide.cli.demo.run import Run
     from ebbtide.cli.demo.view import View
     from ebbtide.cluster.cluster import up
 
-    with Bar("Timing this host") as bar:
-        plan = plan_for(cores, seconds, folder / "pilot", bar.show)
+    plan = plan_for(cores, seconds)
     output.remark(plan.introduction())
     with Bar("Under mpiexec") as bar:
-        references = run_references(plan, folder / "mpiexec", bar.show)
+        bar.show(f"about {output.duration(seconds)}")
+        reference = run_reference(plan, folder / "mpiexec")
     with contextlib.ExitStack() as stack:
         with Bar("Starting") as bar:
             cluster = stack.enter_context(up(plan.cluster(folder / "cluster"), bar.show))
             client = stack.enter_context(cluster.client())
             bar.say(f"Live page: {client.dashboard_url()}")
-        turns = []
-        for solvers in plan.turns:
-            turns.append(turn := Turn(cluster, client, solvers, references))
-            with View(turn) as view:
-                while not turn.over:
-                    time.sleep(POLL_S)
-                    turn.poll()
-                    view.show()
-        return compare(cluster, plan, turns, folder / "fetched")
+        run = Run(cluster, client, plan, reference)
+        with View(run) as view:
+            while not run.is_over:
+                time.sleep(POLL_S)
+                run.poll()
+                view.show()
+        return run.compare(folder / "fetched")
 
 
 def print_comparison(comparison: "Comparison") -> None:
+    stretch = comparison.time_s / comparison.fixed_time_s
+    bill = comparison.machine_minutes / comparison.fixed_machine_minutes
     click.echo()
     output.print_table(
-        ["JOB", "WORKERS", ">GREW", ">SHRANK", ">ROLLBACKS", ">TIME", ">MPIEXEC", ">RATIO", "ANSWER"],
-        (
-            [
-                job.name,
-                f"{job.least_workers}-{job.most_workers} (fixed: {job.fixed_workers})",
-                job.grew,
-                job.shrank,
-                job.rollbacks,
-                f"{job.time_s:.1f} s",
-                f"{job.fixed_time_s:.1f} s",
-                f"{job.time_s / job.fixed_time_s:.2f}",
-                "same bits" if job.same_bits else "DIFFERENT BITS",
-            ]
-            for job in comparison.jobs
-        ),
+        ["", ">MPIEXEC", ">EBBTIDE", ">RATIO"],
+        [
+            ["seconds", f"{comparison.fixed_time_s:.1f}", f"{comparison.time_s:.1f}", f"{stretch:.2f}"],
+            ["machine-minutes", f"{comparison.fixed_machine_minutes:.1f}", comparison.machine_minutes, f"{bill:.2f}"],
+        ],
     )
-    click.echo()
-    if not comparison.killed_machine:
-        click.echo("No machine was killed, since the job ended too soon.")
-    for job in comparison.jobs:
-        if job.late:
-            crash = " It rolled back, which its run under mpiexec did not have to." if job.rollbacks else ""
-            click.echo(f"{job.name} was LATE: it took over 1.10 times as long as under mpiexec.{crash}")
-    change = comparison.machine_minutes / comparison.fixed_machine_minutes - 1
-    verdict = f"{abs(change):.0%} {'MORE' if change > 0 else 'less'}" if change else "the same"
-    click.secho(
-        f"The cloud billed {comparison.machine_minutes} machine-minutes. Machines for mpiexec's times, with average "
-        f"boots, would cost {comparison.fixed_machine_minutes}. So Ebbtide cost {verdict}.",
-        bold=True,
+    loss = "One was killed" if comparison.killed_machine else "No machine was killed, since the job ended too soon"
+    click.echo(
+        "\nEbbtide's bill has every boot, checkpoint and started minute. That of mpiexec has only its running time.\n"
+        f"While the job ran, the pool gave back {output.count(comparison.released_machines, 'machine')} and added "
+        f"{comparison.added_machines}. {loss}.\n"
+        f"The job had {output.count(comparison.rollbacks, 'rollback')}, and its answer has "
+        f"{'the same bits as' if comparison.same_bits else 'DIFFERENT BITS from'} that of mpiexec."
     )
+    timing = "was LATE: it took over 1.10 times as long as under mpiexec" if comparison.late else "was on time"
+    click.secho(f"Ebbtide cost {abs(bill - 1):.0%} {'MORE' if bill > 1 else 'less'}, and the job {timing}.", bold=True)

@@ -1,104 +1,82 @@
-"""The demo's jobs and machines, sized to this host."""
+"""The demo's job and machines, sized to this host."""
 
+import os
 import sys
-from collections.abc import Mapping
+import timeit
 from pathlib import Path
-from typing import Any
+from statistics import fmean
 
+import numpy as np
 from msgspec import Struct
 
 from ebbtide.cli import output
 from ebbtide.cluster.config import CloudConfig, ClusterConfig
 from ebbtide.control.settings import Tuning
-from ebbtide.examples.mpi import sweep
+from ebbtide.examples.mpi import flame
 
-PROGRAMS = Path(sweep.__file__).parent
+PROGRAMS = Path(flame.__file__).parent
 ANSWER_FILE = "answer.npy"
-TARGET = "ebbtide.examples.integrate:Integrate"
-SPEED = 30.0
-# Of each program: the part of its run from one lull to the next.
-PERIODS = {"flame": 0.7, "sweep": 0.45}
-SIDE_BY_SIDE_CORES = 12  # with fewer, each job needs them all, so the jobs take turns
-MAX_WORKERS = 8
-
-
-class Solver(Struct, frozen=True):
-    """One of the demo's jobs: an MPI program, or the same solver written as a Python job."""
-
-    program: str
-    workers: int
-    iterations: int
-    is_python_job: bool = False
-
-    @property
-    def name(self) -> str:
-        return f"{self.program}-{'job' if self.is_python_job else 'mpi'}"
-
-    @property
-    def period(self) -> int:
-        return round(self.iterations * PERIODS[self.program])
-
-    @property
-    def command(self) -> list[str]:
-        return [sys.executable, f"{self.program}.py", str(self.iterations), str(self.period)]
-
-    @property
-    def params(self) -> dict[str, Any]:
-        """The parameters with which `TARGET` computes what the program `sweep` does, with a block for each batch."""
-        blocks = self.workers * sweep.BATCHES_PER_RANK
-        return {
-            "cases": blocks * sweep.CASES_PER_BATCH,
-            "blocks": blocks,
-            "iterations": self.iterations,
-            "period": self.period,
-            "frequency": sweep.FREQUENCY,
-            "swing": sweep.SWING,
-            "hot": sweep.HOT,
-            "tolerance": sweep.TOLERANCE,
-        }
+SPEED = 20.0
+RANKS_PER_WORKER = 3  # as the manual advises
+STRIP_S = 0.2  # what one strip's chemistry is to take in each iteration
+# The default spaces saves by real time, about 30 s apart, which would be ten minutes of this cloud's.
+SAVE_EVERY_S, SAVE_SHARE = 100.0, 0.05
+PILOT_STEPS, PILOT_REPEATS = 100, 20
 
 
 class Plan(Struct, frozen=True):
-    """The jobs of one turn run side by side, and their fixed sizes fill the machines exactly."""
+    """One job, whose fixed size fills the cloud exactly: a strip of the plate for each core."""
 
-    turns: list[list[Solver]]
-    slots_per_machine: int
-    machines: int
+    cores: int
+    iterations: int
+    chemistry_steps: int
 
     @property
-    def solvers(self) -> list[Solver]:
-        return [solver for turn in self.turns for solver in turn]
+    def ranks(self) -> int:
+        """On the cluster. `mpiexec` runs the same problem with one rank for each core."""
+        return RANKS_PER_WORKER * self.cores
+
+    @property
+    def slots_per_machine(self) -> int:
+        return 2 if self.cores >= 4 and self.cores % 2 == 0 else 1
+
+    @property
+    def machines(self) -> int:
+        return self.cores // self.slots_per_machine
+
+    @property
+    def busy_part(self) -> float:
+        """About what part of its cores' time the job computes for under `mpiexec`. No bill can be lower."""
+        strips = fmean(flame.burning_strips(self.cores, step / self.iterations) for step in range(self.iterations))
+        return strips * STRIP_S / (self.cores * (STRIP_S + flame.SENSOR_S))
+
+    @property
+    def command(self) -> list[str]:
+        return [sys.executable, "flame.py", *map(str, (self.cores, self.iterations, self.chemistry_steps))]
 
     def cluster(self, folder: Path) -> ClusterConfig:
-        """The cloud has only as many machines as the fixed sizes fill, so they never use more cores than were given."""
-        cloud = CloudConfig(slots_per_machine=self.slots_per_machine, capacity=[(0, self.machines)])
-        # Saves come every 10 real seconds, so that the machine which is lost takes little work with it.
-        tuning = Tuning(save_every_s=Tuning().save_every_s * SPEED, save_share=0.05)
+        """The machines never have more cores than `mpiexec` had."""
+        has_cpus = self.cores <= len(os.sched_getaffinity(0))
+        cloud = CloudConfig(slots_per_machine=self.slots_per_machine, quota=self.machines, own_cores=has_cpus)
+        tuning = Tuning(save_every_s=SAVE_EVERY_S, save_share=SAVE_SHARE)
         return ClusterConfig(str(folder), speed=SPEED, cloud=cloud, tuning=tuning)
 
     def introduction(self) -> str:
         shortest, longest = CloudConfig().boot_s
-        order = "side by side" if len(self.turns) == 1 else "one after another"
         return (
-            f"Real solvers, each sized for {self.solvers[0].workers} cores, run {order}: first under mpiexec, then on "
-            f"up to {self.machines} simulated machines with {output.count(self.slots_per_machine, 'core')} each.\n"
-            "  flame-mpi  an unchanged MPI program: a stencil, whose burning region widens and narrows\n"
-            "  sweep-mpi  another: adaptive integrals, most of which swing from easy to hard\n"
-            "  sweep-job  the same sweep, written as a Python job\n"
-            "Their work is uneven, which is where Ebbtide can save. Half-way through sweep-mpi, a machine is killed.\n"
+            f"An unchanged MPI program solves one problem twice: as {self.cores} ranks under mpiexec, and then as "
+            f"{self.ranks} ranks\non up to {self.machines} simulated machines of "
+            f"{output.count(self.slots_per_machine, 'core')}. Two thirds of the way through, a machine is killed.\n"
+            "It is a stencil with a small burning region that flares up twice. A fifth of its time is a wait for a "
+            f"sensor (a sleep).\nSo it computes in only about {self.busy_part:.0%} of its cores' time. "
+            "It was chosen for that: idle cores are what Ebbtide saves.\n"
             f"The cloud's time is shortened {SPEED:g}-fold: a boot takes {shortest / SPEED:.1f} to "
             f"{longest / SPEED:.1f} s, not {shortest:g} to {longest:g}, and a billed minute {60 / SPEED:g} s."
         )
 
 
-def make_plan(cores: int, iterations: Mapping[str, int]) -> Plan:
-    """`iterations` is by program."""
-    kinds = [("flame", False), ("sweep", False), ("sweep", True)]
-    at_once = len(kinds) if cores >= SIDE_BY_SIDE_CORES else 1
-    slots = 2 if cores >= 4 else 1
-    machines_each = min(cores // at_once, MAX_WORKERS) // slots
-    solvers = [
-        Solver(program, machines_each * slots, iterations[program], is_python_job) for program, is_python_job in kinds
-    ]
-    turns = [solvers[first : first + at_once] for first in range(0, len(solvers), at_once)]
-    return Plan(turns, slots, machines_each * at_once)
+def plan_for(cores: int, seconds: float) -> Plan:
+    """Times the chemistry on this host, and sizes the job to last about `seconds` under `mpiexec`."""
+    strip = np.ones((flame.STRIP_ROWS, flame.COLUMNS))
+    step_s = timeit.timeit(lambda: flame.burn(strip, PILOT_STEPS), number=PILOT_REPEATS) / PILOT_STEPS / PILOT_REPEATS
+    return Plan(cores, round(seconds / (STRIP_S + flame.SENSOR_S)), max(round(STRIP_S / step_s), 1))

@@ -1,8 +1,7 @@
-"""The demo's live display: a row for each job on a terminal, and a line for each resize in a log."""
+"""The demo's live display: traces of the load and the machines on a terminal, and a line for each change in a log."""
 
 import math
 import time
-from collections import defaultdict
 from typing import Self
 
 from rich.console import Console, Group, RenderableType
@@ -11,25 +10,22 @@ from rich.table import Table
 from rich.text import Text
 
 from ebbtide.cli import output
-from ebbtide.cli.demo.plan import SPEED
-from ebbtide.cli.demo.run import Turn
-from ebbtide.protocol import api
+from ebbtide.cli.demo.run import Run
 
 BARS = " ▁▂▃▄▅▆▇█"
-TRACE_CELLS = 20  # for as long as the job took under `mpiexec`
-LOG_EVERY_S = 5.0
+TRACE_CELLS = 50  # for the whole of the job's work
+LOG_EVERY_S = 10.0
 
 
 class View:
-    """Shows the progress of one `Turn`."""
+    """Shows the progress of a `Run`."""
 
-    def __init__(self, turn: Turn) -> None:
-        self._turn = turn
-        self._has_told_of_kill = False
+    def __init__(self, run: Run) -> None:
+        self._run = run
         self._live = Live(console=Console(stderr=True), auto_refresh=False) if output.interactive() else None
-        self._traces: dict[str, list[float]] = defaultdict(list)  # by job: its cores, over its time
-        self._sizes: dict[str, int] = defaultdict(int)
-        self._began = self._logged = time.monotonic()
+        self._traces: dict[str, list[float]] = {"cores needed": [], "cores held": []}
+        self._logged: tuple[object, ...] = ()
+        self._began = self._logged_at = time.monotonic()
 
     def __enter__(self) -> Self:
         if self._live:
@@ -42,46 +38,36 @@ class View:
 
     def show(self) -> None:
         if self._live:
-            self._live.update(self._draw(self._turn), refresh=True)
+            self._live.update(self._draw(), refresh=True)
             return
-        now, turn = time.monotonic(), self._turn
-        prefix = f"{now - self._began:5.1f} s "
-        if turn.killed_machine and not self._has_told_of_kill:
-            self._has_told_of_kill = True
-            output.remark(f"{prefix} machine {turn.killed_machine} is killed")
-        for job in turn.jobs:
-            was, self._sizes[job.id] = self._sizes[job.id], job.workers
-            if job.workers and job.workers != was:
-                start = "rolls back, and goes on with" if job.rollbacks else "starts with"
-                change = f"{'grows' if job.workers > was else 'shrinks'} from {was} to" if was else start
-                output.remark(f"{prefix} {job.name} {change} {_size(job)}")
-        if now - self._logged >= LOG_EVERY_S:
-            self._logged = now
-            output.remark(f"{prefix} {'; '.join(f'{job.name}: {_size(job)}' for job in turn.jobs)}; {_pool(turn)}")
+        run, now = self._run, time.monotonic()
+        shown = run.fleet.machines, run.job.state, run.killed_machine
+        if shown != self._logged or now - self._logged_at >= LOG_EVERY_S:
+            self._logged, self._logged_at = shown, now
+            output.remark(f"{now - self._began:5.1f} s  {_pool(run)}; {_job(run)}")
 
-    def _draw(self, turn: Turn) -> RenderableType:
-        table = Table.grid(padding=(0, 2))
-        for solver, job in zip(turn.solvers, turn.jobs, strict=True):
-            time_s = job.time_s / SPEED
-            trace = self._traces[job.id]
-            if job.workers:
-                cores = job.claim or job.workers
-                trace += [cores] * (int(time_s / turn.references[job.name].time_s * TRACE_CELLS) + 1 - len(trace))
-                trace[-1] = cores
-            heights = "".join(BARS[math.ceil(min(cores / solver.workers, 1) * (len(BARS) - 1))] for cores in trace)
-            table.add_row(f"  {job.name}", f"{time_s:3.0f} s", Text(heights.ljust(TRACE_CELLS), "cyan"), _size(job))
-        killed = f"  {turn.killed_machine} was killed" if turn.killed_machine else ""
-        return Group(Text.assemble(("\nWith Ebbtide", "bold"), (f"  {_pool(turn)}", "dim"), (killed, "red")), table)
+    def _draw(self) -> RenderableType:
+        run, table = self._run, Table.grid(padding=(0, 2))
+        cells = min(int(run.progress * TRACE_CELLS) + 1, TRACE_CELLS)
+        present = run.job.claim or run.job.workers, run.fleet.machines * run.plan.slots_per_machine
+        for (name, trace), cores in zip(self._traces.items(), present, strict=True):
+            if run.job.workers:
+                trace[cells - 1 :] = [cores] * max(cells - len(trace), 1)
+            heights = "".join(BARS[math.ceil(min(cores / run.plan.cores, 1) * (len(BARS) - 1))] for cores in trace)
+            table.add_row(f"  {name}", Text(heights.ljust(TRACE_CELLS), "cyan"))
+        return Group(Text.assemble(("\nWith Ebbtide", "bold"), f"  {_pool(run)}"), table, Text(f"  {_job(run)}", "dim"))
 
 
-def _size(job: api.JobStatus) -> str:
+def _job(run: Run) -> str:
+    job = run.job
     if not job.workers:
-        return job.state
-    cores = "whole cores" if job.claim is None else f"a claim of {job.claim:.1f} cores"
-    return f"{output.count(job.workers, 'worker')} on {cores}"
+        return f"the job is {job.state}"
+    cores = "keeps whole cores" if job.claim is None else f"needs {job.claim:.1f} cores"
+    return f"the job is {run.progress:.0%} done, and {cores}"
 
 
-def _pool(turn: Turn) -> str:
-    fleet = turn.fleet
+def _pool(run: Run) -> str:
+    fleet = run.fleet
     booting = f" ({fleet.booting} booting)" if fleet.booting else ""
-    return f"{output.count(fleet.machines, 'machine')}{booting}, {fleet.machine_minutes:.0f} machine-minutes so far"
+    killed = ", one killed" if run.killed_machine else ""
+    return f"{output.count(fleet.machines, 'machine')}{booting}{killed}, {fleet.machine_minutes:.0f} machine-minutes"
