@@ -37,12 +37,13 @@ def main(strips: int, iterations: int, chemistry_steps: int) -> None:
     from mpi4py import MPI
 
     world = MPI.COMM_WORLD
+    last = world.size - 1  # it has the least to burn, and so reads the sensor
     up = world.rank - 1 if world.rank > 0 else MPI.PROC_NULL
-    down = world.rank + 1 if world.rank < world.size - 1 else MPI.PROC_NULL
+    down = world.rank + 1 if world.rank < last else MPI.PROC_NULL
     first, end = (strips * STRIP_ROWS * rank // world.size for rank in (world.rank, world.rank + 1))
     u = np.ones((end - first + 2, COLUMNS + 2))
     for iteration in range(iterations):
-        burner_rows = world.bcast(read_sensor(strips, iteration / iterations) if world.rank == 0 else None)
+        burner_rows = world.bcast(read_sensor(strips, iteration / iterations) if world.rank == last else None, last)
         world.Sendrecv(u[1], up, recvbuf=u[-1], source=down)
         world.Sendrecv(u[-2], down, recvbuf=u[0], source=up)
         u[1:-1, 1:-1] += 0.2 * (u[:-2, 1:-1] + u[2:, 1:-1] + u[1:-1, :-2] + u[1:-1, 2:] - 4 * u[1:-1, 1:-1])
