@@ -63,7 +63,9 @@ def _measure(cores: int, seconds: float, folder: Path) -> "Comparison":
     from ebbtide.cli.demo.run import Run
     from ebbtide.cli.demo.view import View
     from ebbtide.cluster.cluster import up
+    from ebbtide.fabric.library import library_folder
 
+    library_folder()  # a fresh checkout compiles it, which would otherwise count in the job's time
     plan = plan_for(cores, seconds)
     output.remark(plan.introduction())
     with Bar("Under mpiexec") as bar:
