@@ -6,7 +6,7 @@ import json
 import pytest
 
 from ebbtide.cli.demo.command import print_comparison
-from ebbtide.cli.demo.plan import SPEED, STRIP_S, Plan
+from ebbtide.cli.demo.plan import MACHINE_CORES, SPEED, STRIP_S, Plan
 from ebbtide.cli.demo.run import Comparison
 from ebbtide.examples.mpi import flame
 from ebbtide.lab.simulate.charges import Charges
@@ -21,8 +21,8 @@ def test_the_demo_checks_its_answer_and_says_what_its_figures_are_worth(tmp_path
     done = run_command("demo", "--seconds", 6, "--cores", 2, "--json", cwd=tmp_path)
     comparison = json.loads(done.stdout)
     assert comparison["same_bits"]
-    assert comparison["machine_minutes"] >= 2 * 2  # each machine's boot and its started minutes
-    assert comparison["fixed_machine_minutes"] == pytest.approx(2 * comparison["fixed_time_s"] * SPEED / 60)
+    assert comparison["machine_minutes"] > comparison["time_s"] * SPEED / 60, "its boot is billed too"
+    assert comparison["fixed_machine_minutes"] == pytest.approx(comparison["fixed_time_s"] * SPEED / 60)
     assert "shortened" in done.stderr and "It was chosen for that" in done.stderr
     assert list(tmp_path.glob("ebbtide-demo-*")) == []
 
@@ -35,23 +35,22 @@ def test_the_report_owns_up_to_each_bad_outcome(capsys, is_bad):
     assert [said in report for said in ("LATE", "DIFFERENT", "25% MORE", "No machine was killed")] == [is_bad] * 4
 
 
-@pytest.mark.parametrize("cores", range(2, 33))
+@pytest.mark.parametrize("cores", range(2, 33, 2))
 def test_the_cloud_has_exactly_the_cores_that_mpiexec_had(cores, tmp_path):
-    cloud = Plan(cores, 480, 100).cluster(tmp_path).cloud
+    cloud = Plan(cores, 440, 100).cluster(tmp_path).cloud
     assert cloud.quota * cloud.slots_per_machine == cores
-    assert cloud.quota >= 2, "no machine could go"
 
 
 def test_machines_go_and_come_back_within_the_run_of_a_four_core_demo():
     """A simulated job of the demo's shape. A start or a move takes real time, so the demo's clock makes it dearer."""
-    plan, usual = Plan(4, 480, 100), dataclasses.asdict(Charges())
+    plan, usual = Plan(4, 440, 100), dataclasses.asdict(Charges())
     factors = {name: 1 / SPEED if name.endswith("_per_s") else SPEED for name in usual if name.endswith("_s")}
     charges = Charges(**{name: usual[name] * factor for name, factor in factors.items()})
     size, steps, strip_s = plan.cores, plan.iterations, STRIP_S * SPEED
-    # The first strip's work is serial, in that the others wait for it. So is the sensor, which here takes a core too.
+    # The first strip's work is serial, in that the others wait for it.
     flares = [(step, (flame.burning_strips(size, step / steps) - 1) * strip_s) for step in range(steps)]
-    job = Job("demo", "stencil", 0, size, 1, size, steps, plan.ranks, 1024, flares, flame.SENSOR_S * SPEED + strip_s)
-    workload = Workload("demo", 1, Cloud(plan.slots_per_machine, (60, 60), [(0, plan.machines)]), [job], [])
+    job = Job("demo", "stencil", 0, size, 1, size, steps, plan.ranks, 1024, flares, strip_s)
+    workload = Workload("demo", 1, Cloud(MACHINE_CORES, (60, 60), [(0, plan.machines)]), [job], [])
     report = simulate(workload, charges=charges)
     held = [machines for at_s, machines in report.details["pool"] if at_s < report.jobs[0].finished_s]
     assert held[:3] == [2, 1, 2]

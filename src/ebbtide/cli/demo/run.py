@@ -16,7 +16,7 @@ from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.cluster import Cluster
 from ebbtide.lab.replay.figures import bill
 
-KILL_AT = 2 / 3  # of the job's work, whenever its last save was
+KILL_AT = 0.8  # of the job's work, whenever its last save was
 
 T = TypeVar("T")
 

@@ -10,6 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from ebbtide.cli import output
+from ebbtide.cli.demo.plan import MACHINE_CORES
 from ebbtide.cli.demo.run import Run
 
 BARS = " ▁▂▃▄▅▆▇█"
@@ -49,7 +50,7 @@ class View:
     def _draw(self) -> RenderableType:
         run, table = self._run, Table.grid(padding=(0, 2))
         cells = min(int(run.progress * TRACE_CELLS) + 1, TRACE_CELLS)
-        present = run.job.claim or run.job.workers, run.fleet.machines * run.plan.slots_per_machine
+        present = run.job.claim or run.job.workers, run.fleet.machines * MACHINE_CORES
         for (name, trace), cores in zip(self._traces.items(), present, strict=True):
             if run.job.workers:
                 trace[cells - 1 :] = [cores] * max(cells - len(trace), 1)
