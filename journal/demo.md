@@ -1,5 +1,7 @@
 # A demo that measures itself
 
+The jobs and the figures here are superseded by [a demo that saves](demo-that-saves.md).
+
 ## The problem
 
 The demo has to show real solvers growing and shrinking under the default policy, with time and bill beside a fixed-size

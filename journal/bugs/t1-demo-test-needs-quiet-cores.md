@@ -1,6 +1,6 @@
 # The test of the demo's resizes failed now and then
 
-Status: partly fixed
+Status: fixed
 
 **Found by** CI. An independent tester (a model) made it fail four times of four with other work on its cores.
 
@@ -24,8 +24,11 @@ has about 45. That is why the old demand stays too, as an expected failure.
 **Other plans for the demo** were tried, three runs each on four cores: the present one, a third swell, and `lend=0`. All nine grew and shrank, so
 nothing showed another plan to be better. In one run of the present plan, the only growth came in the last tenth.
 
-**Open.** Since ranks became processes, the demo's jobs [seldom shrink on four busy cores](../demo.md#the-third-form-beside-mpiexec), so its bill is
-above `mpiexec`'s. On real cores the old test passed or failed by chance, so it now asks the same of a simulated job of the demo's shape.
-That job shrinks and grows with the usual costs of a start and a move. It keeps its four workers once the demo's clock makes those costs thirty times as large.
+**Then it came back.** Once ranks were processes, the demo's three jobs [seldom shrank](../demo.md#the-third-form-beside-mpiexec), and its bill was above `mpiexec`'s.
+A start and a move take real time, which the demo's clock made thirty times as dear, and a job with one rank a core earns at most a tenth of a second of slack in each second.
 
-**Tests.** The two on real cores are now in `benchmarks/quiet.py`. `tests/cli/test_demo.py` makes their demands in virtual time. The expected failure is in `tests/known_issues/test_demo.py`.
+**Rule.** The demo's job [has spare ranks, on machines of two cores](../demo-that-saves.md), so it runs ahead in its first lull and pays for its moves. A job that shares keeps its workers,
+so the demand is now that machines go and come back. The cost: there is one job where there were three, and on two or three CPUs there is one machine, which cannot go.
+
+**Tests.** `tests/cli/test_demo.py` makes that demand of a simulated job of the demo's shape, with starts and moves as dear as the demo's clock makes them.
+`benchmarks/quiet.py` makes it of the real demo, with the bill and the deadline.

@@ -37,13 +37,13 @@ def test_the_report_owns_up_to_each_bad_outcome(capsys, is_bad):
 
 @pytest.mark.parametrize("cores", range(2, 33, 2))
 def test_the_cloud_has_exactly_the_cores_that_mpiexec_had(cores, tmp_path):
-    cloud = Plan(cores, 440, 100).cluster(tmp_path).cloud
+    cloud = Plan(cores, 540, 100).cluster(tmp_path).cloud
     assert cloud.quota * cloud.slots_per_machine == cores
 
 
 def test_machines_go_and_come_back_within_the_run_of_a_four_core_demo():
     """A simulated job of the demo's shape. A start or a move takes real time, so the demo's clock makes it dearer."""
-    plan, usual = Plan(4, 440, 100), dataclasses.asdict(Charges())
+    plan, usual = Plan(4, 540, 100), dataclasses.asdict(Charges())
     factors = {name: 1 / SPEED if name.endswith("_per_s") else SPEED for name in usual if name.endswith("_s")}
     charges = Charges(**{name: usual[name] * factor for name, factor in factors.items()})
     size, steps, strip_s = plan.cores, plan.iterations, STRIP_S * SPEED

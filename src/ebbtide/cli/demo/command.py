@@ -28,7 +28,7 @@ CANNOT_SAVE = (
 
 @click.command()
 @click.option(
-    "--seconds", type=Number(min=2, max=3600), default=110, show_default=True, help="About how long mpiexec takes."
+    "--seconds", type=Number(min=2, max=3600), default=135, show_default=True, help="About how long mpiexec takes."
 )
 @click.option("--cores", type=click.IntRange(min=2, max=32), help="The most to use. [default: 4, or all if fewer]")
 @json_option
