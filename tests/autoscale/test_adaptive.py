@@ -40,16 +40,18 @@ class Advised:
         return [self.step() for _ in range(iterations)]
 
 
-def test_a_job_is_measured_on_whole_cores_and_within_half_a_minute_asks_for_far_fewer_and_says_so():
-    recommendations = Advised().run(30)
+def test_a_job_is_measured_on_whole_cores_and_asks_for_far_fewer_as_it_gains_slack_and_says_so():
+    advised = Advised()
+    recommendations = advised.run(30)
     assert {(one.size, one.sharing) for one in recommendations[: round(FIRST_S) - 2]} == {(32, None)}
     last = recommendations[-1]
-    assert last.sharing.need == pytest.approx(16.5 / 1.1, rel=0.05) and last.sharing.need < last.sharing.cores < 22
+    assert last.sharing.need == pytest.approx(16.5 / 1.1, rel=0.05) and last.sharing.need < last.sharing.cores < 32
     assert f"needs {last.sharing.need:.1f} shared cores" in last.reason
+    assert advised.run(450)[-1].sharing.cores < 22
 
 
 def test_a_job_with_one_rank_a_core_is_given_more_room_than_one_with_spare_ranks():
-    spare, plain = (Advised(ranks=ranks).run(40)[-1] for ranks in (96, 32))
+    spare, plain = (Advised(ranks=ranks, work_s=27.0).run(250)[-1] for ranks in (96, 32))
     assert (spare.sharing.has_spare_ranks, plain.sharing.has_spare_ranks) == (True, False)
     assert spare.size == plain.size == 32
     assert plain.sharing.need / plain.sharing.cores < spare.sharing.need / spare.sharing.cores
@@ -81,12 +83,12 @@ def test_a_job_with_very_frequent_reductions_keeps_whole_cores():
     assert not any(recommendation.sharing for recommendation in Advised(turn_s=0.0001).run(600))
 
 
-def test_a_job_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stops():
+def test_a_job_with_slack_on_slow_machines_goes_on_sharing_and_one_that_is_crowded_out_stops():
     def shares_throughout(slowness):
         advised = Advised(ranks=32)
         solver = advised.solver
         solver.computes = True
-        advised.run(60)
+        advised.run(450)  # it earns the slack to share
         solver.slow = {f"m{number:02}": slowness for number in range(12)}
         solver.core_wait_s = lambda _: 1.3 - 0.75 * slowness
         return all(recommendation.sharing for recommendation in advised.run(300))

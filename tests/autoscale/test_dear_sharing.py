@@ -53,7 +53,8 @@ def test_a_job_stays_on_time_if_sharing_is_a_little_dear(overhead_s, from_s):
 @pytest.mark.parametrize("wait_s", [0.3, 0.4])
 def test_a_job_that_cannot_catch_up_leaves_dear_shared_cores_within_a_boot_and_a_minute(wait_s):
     shares = [shares for _, shares in history("adaptive", False, 0.002, wait_s)]
-    assert shares[0] and not any(shares[round(BOOT_S / (1 + wait_s)) : 200])
+    since = shares[shares.index(True) :]
+    assert not any(since[round((BOOT_S + 60) / (1 + wait_s)) : 260])
 
 
 def test_it_still_shares_once_it_has_the_slack_and_goes_on_if_that_is_cheap():

@@ -5,6 +5,7 @@ import pytest
 from ebbtide.control.core.requests.refusals import ConflictError, DeletedError, InvalidError, UnknownError
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from tests.control.served import SUBMISSION
+from tests.control.test_sharing import Told
 from tests.control.verbs import handler
 from tests.control.world import World
 
@@ -218,7 +219,7 @@ def test_a_resumed_job_is_admitted_at_its_fixed_size(stop):
 def test_a_size_is_granted_only_on_whole_cores():
     world = World(max_machines=2)
     other, job = world.start(4), world.start(4, most=8, policy="adaptive")
-    world.coordinator(job).cores = 3.0
+    world.core.jobs[job].sizing.policy = Told(6, 3.0)
     world.until(lambda: world.status(job).workers > 4 and world.status(job).claim, 300)
     world.run(10)
     world.scale(job, size := world.status(job).workers)

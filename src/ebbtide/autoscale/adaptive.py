@@ -99,16 +99,19 @@ class Adaptive:
         return None
 
     def _loses_by_sharing(self, load: Load, situation: Situation) -> bool:
-        """Whether a job with no slack goes on losing time, though it has had room for nearly its fixed size.
+        """Whether a job with little slack goes on losing time, though it has had room for most of its fixed size.
 
         It is slow to conclude that. Its whole cores are lost to its neighbours, which may then lose time too.
         """
         recent, now, slack_s, machines = self._recent, situation.now, situation.slack_s(load), situation.machines_load
         is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
-        is_losing = situation.need is not None and slack_s < 0 and (recent.is_behind or self._trend.is_behind)
+        is_urgent = is_dear and not situation.has_spare_ranks
+        wait_s = situation.boot_s + NOTICE_S
+        least_s = (1 - recent.allowed_s / recent.wall_s) * wait_s if is_urgent else 0.0  # lost until whole cores come
+        is_losing = situation.need is not None and slack_s < least_s and (recent.is_behind or self._trend.is_behind)
         may_grow = situation.has_spare_ranks and situation.size < situation.clamp(situation.limits.workers + 1)
         is_losing &= not (may_grow and slack_s > -2 * BEHIND_S)  # it tries more workers first
-        patience_s = DEAR_FOR_S if is_dear and not situation.has_spare_ranks else situation.boot_s + NOTICE_S
+        patience_s = DEAR_FOR_S if is_urgent else wait_s
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
         if now - self._losing_since > patience_s:
             self._whole_until, self._retry_s = now + self._retry_s, 2 * self._retry_s

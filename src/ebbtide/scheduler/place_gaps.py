@@ -54,6 +54,7 @@ class GapJoiner:
             self._undo_to(0)
             return False
         for tenant, source, _ in self._moves:
+            tenant.makes_room = True
             tenant.reasons = tenant.reasons or [f"it makes room for job {demand.job} on {source}"]
         return True
 
