@@ -8,15 +8,15 @@ Status: partly fixed
 ([the remedy](../allocator-by-claims.md#a-late-job-that-held-idle-machines)). Jobs were also made late by [another job's pin](h9-jobs-starve.md),
 by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 
-Jobs also [shared cores without the slack to leave them again](sharing-makes-a-job-late.md).
+Jobs also [shared cores without the slack to leave them again](sharing-makes-a-job-late.md). And jobs whose work rose thirtyfold just before their ends took 1.13 to 1.25,
+until a job with no slack was given room for 0.95 of its fixed size.
 
-**Still open.** Since [steering by load](../steering-at-scale.md), a job shares cores before it has the slack to wait for whole ones, and keeps room for only 0.6 to 0.75 of its
-fixed size. That is what lowers the bill of short jobs, and it gives up what the earlier rules held. In virtual time:
+**Still open.** Since [steering by load](../steering-at-scale.md), a job shares cores before it has the slack to wait for whole ones.
+That is what lowers the bill of short jobs, and it gives up what the earlier rules held. In virtual time:
 
 | what happens | stretch |
 | --- | --- |
-| Shared cores make a job take 1.1 to 1.4 times as long, however much room it has, and whole ones take a boot. | up to 1.43 for a while; 1.50 with spare ranks, which never leave them |
-| Four jobs' work rises thirtyfold just before their ends, and every boot takes 90 s. | 1.13 to 1.25 |
+| Shared cores make a job take 1.1 to 1.4 times as long, however much room it has, and whole ones take a boot. | up to 1.15 for a while, or 1.43 with spare ranks |
 | In a drought, one job's work leaps, and its neighbours had no more than they needed. | 1.11 to 1.25 for the neighbours |
 
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
