@@ -1,11 +1,14 @@
 """At which boundary a job takes the files of `ebbtide put`, and takes them again."""
 
 from copy import copy
+from types import SimpleNamespace
 
 import pytest
 
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
+from ebbtide.runtime.coordinator.edits import Edits
+from ebbtide.runtime.coordinator.holds import Holds
 from tests.runtime.stage import KINDS, six_ranks
 
 
@@ -222,3 +225,21 @@ def test_every_rank_has_every_edit_after_drawn_resizes_and_crashes(kind, seed):
         assert kind == "program" or steps == {max(first_taken[number], 0)}
     stage.resize(6)
     stage.finish_right()
+
+
+def test_an_edit_that_comes_while_workers_take_the_earlier_ones_waits_for_their_answers():
+    out = []
+    edits = Edits(2, True, out)
+    holds, first, second = Holds(out, edits), *(SimpleNamespace(name=name, taken=None) for name in "ab")
+    edits.follow(SimpleNamespace(edits=(first,)))
+    holds.place(SimpleNamespace(epoch=SimpleNamespace(owners=[10, 12])), edits_at=14)
+    for task in 10, 12:
+        holds.add(0, task, peer.PlacementOpen(1, b""))
+    edits.follow(SimpleNamespace(edits=(first, second)))
+    sent = []
+    for task, number in (10, 1), (12, 1), (10, 2), (12, 2):
+        out.clear()
+        holds.add_edited(0, task, peer.EditsTaken([number]))
+        sent.append([type(action.message) for action in out if hasattr(action, "message")])
+    assert sent == [[], [peer.TakeEdits], [], [peer.Attach]]
+    assert edits.unrecorded.keys() == {1, 2}

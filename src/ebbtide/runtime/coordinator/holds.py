@@ -239,7 +239,8 @@ class Holds:
         placement = self._placement
         if placement and placement.is_chosen and not placement.unopened:
             if placement.edits_at is not None:
-                self._edits.send(placement.edits_at, sorted(placement.contacts))
+                if not self._edits.are_under_way:  # or the slower workers would answer twice
+                    self._edits.send(placement.edits_at, sorted(placement.contacts))
                 if self._edits.are_under_way:
                     return
             self._placement = None
