@@ -45,6 +45,18 @@ lateness gave 0.966, but up to 7.4 handoffs a job in a stampede. Phasing the gai
 | Jobs that wait every 4 to 8 ms never share | Half the handoffs under noise, and the same bill. |
 | Room for 0.95 of the fixed size while a job has no slack | A thirtyfold cliff costs 1.05 to 1.08, in place of 1.13 to 1.25. It was left lower, for the bill of short jobs. |
 
+## After the larger reserve
+
+Room for 0.95 was later adopted. It is a strong feedback, and the scenarios then showed three faults. Small fleets are chaotic, so any change moves which seed fails; we compared three to five seeds.
+
+| fault | rule | also tried |
+| --- | --- | --- |
+| Two of three pools of twelve jobs, and one of 60, gave up a machine and took it back. Jobs lost slack at a planned load of 0.96. | The upper threshold stops at 0.94, and the lower is 92% of it. | Either alone left a reversal. |
+| In a stampede, the job with the most slack ran at 0.37 of its pace. | Slack beyond 35 s gives no lower priority. | 30 s raised the bill of the one-host model by 0.01. At 40 to 60 s a job still starved. So one did with no idle class, or with a shorter average alone. |
+| Jobs with one rank a core spent all their slack on dear shared cores, and then waited for whole ones. | They leave while their slack would just last. One that waits every 4 to 8 ms begins only with the slack for a boot. | |
+
+Over four seeds, the one-host model's two bills went from 0.986 and 1.022 to 0.988 and 1.023. A tight job that is moved to a slower machine still stays there, and one took 1.21.
+
 ## At 400 jobs
 
 | scenario | at first | now |

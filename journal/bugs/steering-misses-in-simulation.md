@@ -1,6 +1,6 @@
-# A large stampede slows some jobs badly, and a small pool can reverse
+# A large stampede slows some jobs badly
 
-Status: open
+Status: partly fixed
 
 **Found by** the simulator's [scenarios](../steering-at-scale.md#at-400-jobs).
 
@@ -10,8 +10,7 @@ Status: open
 | Ten minutes on, 14 are late, by up to 1.14. | The latest are tight jobs. Their waits grew further apart with their work, so they began to share just as the machines were fullest. |
 | They make 5.5 handoffs each, where we aim for 5. | Not found. Each job is on about twelve machines, and new ones come in several waves. |
 | Among 400 steady jobs, of which one had lost two minutes, a tight one stood at 1.100 after 20 minutes. | Not found. Tight jobs lose time when they try sharing. |
-| One of three pools of twelve jobs went from 10 machines to 9, and back 25 minutes later, at a steady load. | The jobs gain slack on 10 and lose it on 9. |
 
-**No fix was tried.** A job that has been tight could wait for a much longer gap before it shares. The reversal is the feedback at work, and keeping 10 machines would cost more.
+Those figures are from before [three rules](../steering-at-scale.md#after-the-larger-reserve) that ended the starving among twelve jobs, and the reversals of small pools. Among 60 jobs, some still starve.
 
 **Test.** `tests/known_issues/test_steering.py`.

@@ -62,12 +62,17 @@ def test_a_job_that_seldom_waits_shares_only_if_it_has_spare_ranks_and_one_that_
     assert bool(Advised(ranks=ranks, work_s=work_s).run(100)[-1].sharing) == shares
 
 
-@pytest.mark.parametrize(("turn_s", "tries_again"), [(0.003, False), (0.1, True)])
+@pytest.mark.parametrize(("turn_s", "tries_again"), [(0.006, False), (0.1, True)])
 def test_a_job_that_has_lost_time_by_sharing_tries_again_unless_its_waits_explain_that(turn_s, tries_again):
     advised = Advised(ranks=32, turn_s=turn_s)
     advised.solver.core_wait_s = lambda _: 0.5 if advised.need else 0.0
     kinds = [kind for kind, _ in itertools.groupby(bool(one.sharing) for one in advised.run(1000))]
     assert kinds[:3] == [False, True, False] and (len(kinds) > 3) == tries_again
+
+
+def test_a_nearly_tight_job_shares_only_once_its_slack_would_last_for_a_boot():
+    first = next(one for one in Advised(ranks=32, turn_s=0.003).run(1500) if one.sharing)
+    assert first.slack_s > BOOT_S
 
 
 def test_a_job_on_the_edge_of_being_tight_does_not_flap():

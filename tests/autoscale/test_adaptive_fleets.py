@@ -67,9 +67,8 @@ def stretches_in_a_drought(machines=0):
     return stretches(dry, simulate(dry))
 
 
-def test_in_a_drought_no_job_starves_and_the_one_whose_work_has_leapt_is_the_latest():
-    pressed = stretches_in_a_drought()
-    assert 1.10 < max(pressed.values()) == pressed["first"] < 1.5
+def test_in_a_drought_a_job_whose_work_leaps_makes_no_job_late():
+    assert max(stretches_in_a_drought().values()) <= 1.10
 
 
 def test_the_same_leap_makes_no_job_late_if_the_cloud_has_machines():

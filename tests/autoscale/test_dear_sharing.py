@@ -45,7 +45,8 @@ def worst_stretch_where_fixed_is_on_time(*world):
     return max(stretch for (stretch, _), (fixed, _) in both if fixed <= 1.10)
 
 
-@pytest.mark.parametrize(("overhead_s", "from_s"), [(0.002, 0), (0.07, 0), (0.002, 400), (0.04, 400), (0.07, 400)])
+@pytest.mark.parametrize("from_s", [0, 400])
+@pytest.mark.parametrize("overhead_s", [0.002, 0.04, 0.07])
 def test_a_job_stays_on_time_if_sharing_is_a_little_dear(overhead_s, from_s):
     assert worst_stretch_where_fixed_is_on_time(False, overhead_s, 0.1, from_s) <= 1.10
 

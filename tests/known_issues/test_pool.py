@@ -9,7 +9,6 @@ import pytest
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
-from tests.autoscale.test_adaptive_fleets import stretches_in_a_drought
 from tests.autoscale.test_dear_sharing import history, worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
@@ -52,7 +51,7 @@ def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_fi
 
 
 @pytest.mark.xfail(reason="a job shares before it has the slack to wait for whole cores again", strict=True)
-@pytest.mark.parametrize(("overhead_s", "wait_s"), [(0.04, 0.1), *product([0.002, 0.04, 0.07], [0.25, 0.4])])
+@pytest.mark.parametrize(("overhead_s", "wait_s"), list(product([0.002, 0.04, 0.07], [0.25, 0.4])))
 def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(overhead_s, wait_s):
     assert max(worst_stretch_where_fixed_is_on_time(False, overhead_s, wait_s, from_s) for from_s in (0, 400)) <= 1.10
 
@@ -61,11 +60,6 @@ def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(
 @pytest.mark.parametrize("wait_s", [0.4, 0.5])
 def test_a_job_with_spare_ranks_that_sharing_has_made_late_catches_up_and_is_not_made_late_again(wait_s):
     assert max(stretch for stretch, _ in history("adaptive", True, 0.002, wait_s)[500:]) <= 1.10
-
-
-@pytest.mark.xfail(reason="shared cores go by slack, and no job is sure of those that it had", strict=True)
-def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late():
-    assert max(stretch for name, stretch in stretches_in_a_drought().items() if name != "first") <= 1.10
 
 
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)

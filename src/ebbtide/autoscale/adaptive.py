@@ -93,7 +93,9 @@ class Adaptive:
             return why
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
-        from_s = SHARES_BY_LOAD_FROM_S if situation.admit_by_load else SHARES_FROM_S
+        is_nearly_tight = self._gap_s(load, situation) < 2 * LEAST_WAIT_GAP_S  # so sharing is likely to prove dear
+        from_s = situation.boot_s + NOTICE_S if is_nearly_tight else SHARES_FROM_S
+        from_s = SHARES_BY_LOAD_FROM_S if situation.admit_by_load else from_s
         if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < from_s:
             return f"it could not make up for waits for cores, so it lends them only from {from_s:g} s of slack"
         return None
@@ -107,11 +109,12 @@ class Adaptive:
         is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
         is_urgent = is_dear and not situation.has_spare_ranks
         wait_s = situation.boot_s + NOTICE_S
-        least_s = (1 - recent.allowed_s / recent.wall_s) * wait_s if is_urgent else 0.0  # lost until whole cores come
+        patience_s = DEAR_FOR_S if is_urgent else wait_s
+        loss = 0.0 if situation.has_spare_ranks else max(1 - recent.allowed_s / recent.wall_s, 0.0)
+        least_s = loss * (patience_s + situation.boot_s)  # what it would lose until it had whole cores
         is_losing = situation.need is not None and slack_s < least_s and (recent.is_behind or self._trend.is_behind)
         may_grow = situation.has_spare_ranks and situation.size < situation.clamp(situation.limits.workers + 1)
         is_losing &= not (may_grow and slack_s > -2 * BEHIND_S)  # it tries more workers first
-        patience_s = DEAR_FOR_S if is_urgent else wait_s
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
         if now - self._losing_since > patience_s:
             self._whole_until, self._retry_s = now + self._retry_s, 2 * self._retry_s

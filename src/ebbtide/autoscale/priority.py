@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 
 HOPELESS_S = 120.0  # policy seconds. A job is most urgent when it is this far behind
+AMPLE_S = 35.0  # more slack counts as this much, or the job with the most would bear a whole shortage, and crawl
 CATCH_UP_S = 15.0  # a job with spare ranks counts as having this much more slack, since it alone can regain it quickly
 # Near a slack of 0, each `HALVING_S` more halves a job's weight. Far beyond `PLENTY_S`, a share of the slack does.
 HALVING_S, PLENTY_S = 1.0, 4.0
@@ -18,7 +19,7 @@ IDLE_BELOW = 0.25  # a job that weighs less than this runs in the time that the 
 
 def counted_slack_s(slack_s: float, has_spare_ranks: bool = False) -> float:
     """Going first cannot save a job that is far behind, so that one counts as if it had merely no slack."""
-    return max(slack_s, min(-slack_s - 2 * HOPELESS_S, 0.0)) + CATCH_UP_S * has_spare_ranks
+    return max(min(slack_s, AMPLE_S), min(-slack_s - 2 * HOPELESS_S, 0.0)) + CATCH_UP_S * has_spare_ranks
 
 
 def weights(slacks_s: Sequence[float]) -> list[float]:
