@@ -17,8 +17,7 @@ That is what lowers the bill of short jobs, and it gives up what the earlier rul
 | what happens | stretch |
 | --- | --- |
 | Shared cores make a job take 1.1 to 1.4 times as long, however much room it has, and whole ones take a boot. | up to 1.15 for a while, or 1.43 with spare ranks |
-
-In a drought, one job's leap once made its neighbours take 1.11 to 1.25. That fleet now ends within 1.09, but no job is sure of its shared cores, so a harder drought could still do it.
+| In a drought, one job's work leaps, and its eight neighbours had no more than they needed. | 1.10 to 1.11 for all |
 
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
 long serial phases lose time beside others. On uneven machines [one took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).

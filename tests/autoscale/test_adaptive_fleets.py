@@ -60,15 +60,19 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
-def stretches_in_a_drought(machines=0):
+def stretches_in_a_drought(machines=0, others=8):
     """By its cliff, the first job has earned the slack to give up the machines that it will need."""
     first = replace(job("first", [(0, 3.0), (2000, 3.0), (2001, 150.0)], 0.6, 2400, most=96), workers=48)
-    dry = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(4)), capacity=[(0, 60), (150, machines)])
+    dry = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(others)), capacity=[(0, 60), (150, machines)])
     return stretches(dry, simulate(dry))
 
 
-def test_in_a_drought_a_job_whose_work_leaps_makes_no_job_late():
-    assert max(stretches_in_a_drought().values()) <= 1.10
+def test_in_a_drought_no_job_starves():
+    assert 1.10 < max(stretches_in_a_drought().values()) < 1.5
+
+
+def test_a_leap_in_a_mild_drought_makes_no_job_late():
+    assert max(stretches_in_a_drought(others=4).values()) <= 1.10
 
 
 def test_the_same_leap_makes_no_job_late_if_the_cloud_has_machines():

@@ -9,6 +9,7 @@ import pytest
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
+from tests.autoscale.test_adaptive_fleets import stretches_in_a_drought
 from tests.autoscale.test_dear_sharing import history, worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
@@ -60,6 +61,11 @@ def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(
 @pytest.mark.parametrize("wait_s", [0.4, 0.5])
 def test_a_job_with_spare_ranks_that_sharing_has_made_late_catches_up_and_is_not_made_late_again(wait_s):
     assert max(stretch for stretch, _ in history("adaptive", True, 0.002, wait_s)[500:]) <= 1.10
+
+
+@pytest.mark.xfail(reason="shared cores go by slack, and no job is sure of those that it had", strict=True)
+def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late():
+    assert max(stretch for name, stretch in stretches_in_a_drought().items() if name != "first") <= 1.10
 
 
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)
