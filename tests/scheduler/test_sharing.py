@@ -34,10 +34,10 @@ def settled(pool: Pool) -> None:
 
 def test_jobs_are_packed_by_their_room_and_not_by_their_workers() -> None:
     pool = Pool()
-    jobs = [pool.lend(f"j{n}", 12, 3.7, fixed=SLOTS) for n in range(8)]
+    jobs = [pool.lend(f"j{n}", 12, 3.6, fixed=SLOTS) for n in range(8)]
     settled(pool)
     assert len(pool.cloud.running) == 4
-    assert all(job.size == 12 and job.need == pytest.approx(UPPER * 3.7) for job in jobs)
+    assert all(job.size == 12 and job.need == pytest.approx(UPPER * 3.6) for job in jobs)
 
 
 def test_a_job_that_begins_to_share_is_spread_over_its_neighbours_machines() -> None:
@@ -233,7 +233,7 @@ def test_a_job_with_whole_cores_is_not_spread_over_small_gaps_to_free_its_machin
 @pytest.mark.parametrize("complaining", [1, 4])
 def test_a_shared_machine_is_replaced_only_if_half_of_its_jobs_find_it_slow(complaining: int) -> None:
     pool = Pool()
-    jobs = [pool.lend(f"j{n}", 12, 3.7, fixed=SLOTS) for n in range(8)]
+    jobs = [pool.lend(f"j{n}", 12, 3.6, fixed=SLOTS) for n in range(8)]
     settled(pool)
     slow = max(pool.cloud.running, key=lambda machine: sum(machine in job.members for job in jobs))
     for job in [job for job in jobs if slow in job.members][:complaining]:

@@ -40,11 +40,10 @@ class Leveller:
 
     def run(self, tenants: Sequence[Tenant]) -> Work[None]:
         """Jobs that move anyway go first, and then those that can make up for a pause, the stillest first."""
-        running = (t for t in tenants if t.demand.stage is Stage.RUNNING)
-        ready = [t for t in running if not (t.whole or t.demand.busy or t.makes_room)]
+        ready = [t for t in tenants if not (t.whole or t.demand.busy) and t.demand.stage is Stage.RUNNING]
         ready.sort(key=lambda t: (not t.reasons, not t.sharing.has_spare_ranks, -self._still_s(t)))
         effort = self._occupancy.effort
-        spread = [tenant for tenant in ready if not tenant.is_packed and self._may_level(tenant)]
+        spread = [t for t in ready if not (t.is_packed or t.makes_room) and self._may_level(t)]
         for tenant in spread:
             for machine in tenant.workers:
                 self._residents.setdefault(machine, []).append(tenant)
