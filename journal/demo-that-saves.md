@@ -54,3 +54,6 @@ The first two were planned for 110 s, and missed. A crash and two boots cost the
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 2 | 213, 77 | 99.0 | 0.83 | 29 against 33.0 | **0.88** | 0, 1 | 3m08s |
 | 2 | 213, 75 | 101.2 | 0.83 | 29 against 33.7 | **0.86** | 0, 1 | 3m12s |
+| 2 | 70, 41 | 137.3 | 0.76 | 36 against 45.8 | 0.79 | 0, 1 | 4m07s |
+| 2 | 70, 38 | 132.8 | 0.71 | 33 against 44.3 | 0.75 | 0, 1 | 3m55s |
+| 4 | 41, 35 | 137.8 | 0.83 | 58 against 91.9 | 0.63 | 2, 2 | 4m19s |
