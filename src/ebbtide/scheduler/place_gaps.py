@@ -54,7 +54,7 @@ class GapJoiner:
             self._undo_to(0)
             return False
         for tenant, source, _ in self._moves:
-            tenant.makes_room = True
+            tenant.makes_room |= demand.stage is Stage.NEW and self._may_squeeze
             tenant.reasons = tenant.reasons or [f"it makes room for job {demand.job} on {source}"]
         return True
 

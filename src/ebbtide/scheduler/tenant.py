@@ -23,7 +23,7 @@ class Tenant:
         self.workers = dict(demand.members) if running else {}
         self.size = sum(self.workers.values())
         self.reasons: list[str] = []  # why it gets a grant; empty if it gets none
-        self.makes_room = False  # for a job that waits. It is not spread meanwhile, which could undo those moves.
+        self.makes_room = False  # for a new job at the quota. It is not spread, which could undo those moves.
         self.whole = demand.sharing is None and not (running and demand.need)
         # A job that asks for whole cores shares until they are free.
         need = demand.need or 0.0
