@@ -70,7 +70,7 @@ In that model, with the kernel losing 4%. Figures compare within a row, since ot
 | The gap that is worth a handoff | two workers 0.958; **1.2 workers 0.953.** Nine jobs: 0.799, 0.791 | 1.3 |
 | Pauses between handoffs | **50: 0.967;** 150: 0.981 | 50 |
 | Jobs with spare ranks count more slack, in their weights | none 0.970, worst 1.097; **15 s 0.967, worst 1.089;** 30 s 0.970 | 15 s |
-| The highest threshold | 0.92: 0.974 against 0.970 for 1; 1.08: 0.964 against 0.953 | 0.96, since 1 let noise reverse a small pool |
+| The highest threshold | 0.92: 0.974 against 0.970 for 1; 1.08: 0.964 against 0.953 | 0.94, with the lower one at 92% of it. With 0.96 and 94%, noise still reversed some small pools. |
 | The threshold with no slack | **0.85: 0.970;** 0.92: 0.967, but nine late in eight runs | 0.85, and 0.9 with spare ranks |
 | The average's memory | 30 s 0.972; **60 s 0.967;** 150 s 0.975 | 60 s |
 | Room with no slack, over the fixed size | 0.75 (0.6 with spare ranks): 0.970; **0.95: 0.983** | 0.95. With less, jobs that ended soon after a thirtyfold rise took 1.13 to 1.27, and with it 1.03 to 1.09. |
@@ -85,6 +85,7 @@ The last row departs from the plan to place every job within half a minute. Wher
 - **Spreading, and then levelling,** undid each other within a pass, and granted a job its own placement every 3 s. Spreading is now an exchange with another job, or nothing.
 - **Emptying was given up** when noise lifted the load a little, after most of its moves had been made. A chosen machine now stays so until the upper threshold calls for it.
 - **Stronger feedback for jobs that are behind** helped a simulated stampede. On real solvers it held all eight machines, and moved one job 19 times, for 2.8% of its time. Room cannot win back a slow start. The reserve now does that work.
+- **Following a leap at once,** by an average over 15 s, changed nothing in the model. In a stampede of 60 jobs it made 296 handoffs against 271, with a worst stretch of 1.084 against 1.076.
 
 ## On the benchmark
 

@@ -1,6 +1,7 @@
 # Where the bill goes
 
-The main job is a fleet's bill, so this table accounts for billed core-seconds. It is of the policy of b21e84fa, which prices shapes and hands out claims.
+The main job is a fleet's bill, so this table accounts for billed core-seconds. The first sections are of the policy of b21e84fa, which priced shapes and handed out claims.
+[The last](#with-steering-by-load) is of today's.
 
 **This is not the full size.** It is eight jobs on eight machines of 4 cores, where Corvane has 400 jobs on 1,000 of 16. Real computing at that size needs 16,000 cores, and the
 most that can be rented here is 2,048, for under half an hour. With sleeps in place of computing, the table below would be empty. One host was enough to show the largest part.
@@ -76,3 +77,29 @@ Ebbtide's estimate of the fixed-size time was 0.86 to 0.98 of the truth in the t
 Two runs agree to 0.004, which is one machine-minute, so this mix can tell a gain of 0.01. It also shows what the real solvers hid. There, three blocks a worker made Python jobs faster than their programs, probably through
 the caches or the evening out of costs. Here even programs that never moved took 1.05 times as long, and the workers' 0.06 would explain that. **So the runtime alone uses half of each job's allowance,** before any core is lent.
 The job with a hot spot was rebalanced 25 to 28 times, and stood still for 4 s.
+
+## With steering by load
+
+One run each of [the new steering](steering-by-load.md), on such a VM. Every answer was right. Afterwards the highest threshold went from 0.96 to 0.94, with other small changes, which a model prices at 0.002.
+
+| | `solvers`, 200 s | `clocked` | `clocked --slow 1.3 1.15 1 1.15` |
+| --- | --- | --- | --- |
+| **Billed** | **0.977** | **1.007** | **1.119** |
+| Limit, as above | 0.73 | 0.74 | 0.74 |
+| Computing | 0.696 | 0.706 | 0.706 |
+| **Idle, beside ranks that wait** | **0.177** | **0.207** | **0.292** |
+| Ranks beyond computing | 0.004 | 0.018 | 0.039 |
+| Workers | 0.018 | 0.017 | 0.020 |
+| Coordinators, agents and the disk | 0.003 | 0.004 | 0.005 |
+| Booting | 0.047 | 0.036 | 0.036 |
+| Up with no worker, and rounding | 0.032 | 0.018 | 0.020 |
+| Stretches | 0.89 to 1.02 | 0.98 to 1.07 | 0.88 to **1.12;** one late |
+| Handoffs | 30 | 33 | 22 |
+| Starting, s: half of the jobs, 90%, the last | 0.6, 1.4, 1.5 | 0.0, 1.1, 1.5 | 0.1, 1.1, 1.2 |
+| Saving the result, s | 0.4, 0.7, 0.9 | 0.2, 0.7, 0.8 | 0.2, 0.8, 0.9 |
+
+**The runtime now takes 0.025 to 0.04, against 0.09. Machines still mostly wait.** The first machine went only after a third of the run, since jobs keep room for nearly their fixed sizes until they have slack.
+With a smaller reserve, `solvers` had billed 0.927. On `solvers`, jobs ended with stretches far under 1.10, since their estimates were about 0.9 of `mpiexec`'s time.
+
+**The uneven run has a long tail.** Jobs with one rank a core ran at the pace of their slowest machine, and the last of them outlasted the rest by a tenth of the run. The late one spanned machines of different speeds, and its estimate was 1.07.
+The program with spare ranks had an estimate of 0.93, so it seemed late and kept room for its whole size. No machine went before the first of the long jobs had ended.
