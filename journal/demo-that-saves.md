@@ -57,3 +57,8 @@ The first two were planned for 110 s, and missed. A crash and two boots cost the
 | 2 | 70, 41 | 137.3 | 0.76 | 36 against 45.8 | 0.79 | 0, 1 | 4m07s |
 | 2 | 70, 38 | 132.8 | 0.71 | 33 against 44.3 | 0.75 | 0, 1 | 3m55s |
 | 4 | 41, 35 | 137.8 | 0.83 | 58 against 91.9 | 0.63 | 2, 2 | 4m19s |
+| 4 | 35, 14 | 175.5 | 0.74 | 64 against 117.0 | 0.55 | 2, 2 | 5m11s |
+| 4 | 14, 29 | 173.7 | 0.82 | 71 against 115.8 | 0.61 | 2, 2 | 5m24s |
+
+**The length is not held to five minutes.** The job is sized by a pilot of a few seconds on one core, and `mpiexec` then took up to 1.3 times the planned time. We did not find out why.
+If the host ran slower only during `mpiexec`, that flatters the bill of those runs.
