@@ -53,6 +53,8 @@ class WatchedStore:
         self._blobs = blobs
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
+        getattr(self._blobs, method)  # raises, if the store has no such method
+
         def call(*args: Any, **options: Any) -> Any:
             has_returned, is_probe = threading.Event(), getattr(_thread, "is_probing", False)
             (watch := threading.Thread(target=_watch, args=[has_returned, is_probe], daemon=True)).start()

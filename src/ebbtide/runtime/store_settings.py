@@ -37,6 +37,8 @@ class _Following:
         self._spec, self._file, self._blobs = spec, file, open_blobs(spec)
 
     def __getattr__(self, method: str) -> Callable[..., Any]:
+        getattr(self._blobs, method)  # raises, if the store has no such method
+
         def call(*args: Any, **options: Any) -> Any:
             try:
                 return getattr(self._blobs, method)(*args, **options)
