@@ -76,5 +76,16 @@ When we tripled all running jobs' parallel work at once, 1, 3 and 5 of them were
 So jobs of ten minutes fall just short of 1.25, and longer ones pass it. The second figure includes the time in which the machine runs empty,
 which perfect packing is spared, and says more about the queue's length than about admission.
 
-**A run on real cores is yet to come.** `python -m benchmarks.throughput clocked` makes it. The simulator works with averages over a second, so it may
-understate how long ranks queue for cores, and the margin to 1.10 is small.
+## On real cores, the target is missed
+
+`python -m benchmarks.throughput clocked` ran 36 programs of about a minute on a quiet VM with 32 AMD cores, with the policy's clock 8 times faster.
+It gave **1.02** while any job waited, and 0.98 to the end, at a floor of 0.66. Every answer was right, and the stretches were 1.03 to 1.07.
+It took 8.6 minutes. A second order of the queue was cut off by a time limit before it gave its figures. Both were sampled once a second:
+
+- **Some job was in trouble for 70% and 58% of the time,** so admission mostly counted fixed sizes. Those of the running jobs added up to 35 on average,
+  where about 42 are needed, and 20 to 40% of the machine stood idle.
+- A start costs 1.4 s, which the quickened clock makes 11 s of slack. Jobs then won back 2 to 5% of their time, so most never had slack, and the
+  test over 200 s asked for about 4%. The simulator's starts cost half a second, which is why that test never mattered there.
+- With no slack, a job keeps room for three quarters of its fixed size, and goes back to whole cores after a short spell of loss. A quarter of the machine was whole.
+
+So the run mostly measures the start of short jobs. Not tried: `--speed 1`, longer jobs, a test of slack that leaves the start out, and `--off` on real cores.

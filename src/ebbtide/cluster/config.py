@@ -35,9 +35,9 @@ class PoolConfig(Struct, frozen=True):
     spare_machines: Count = 0  # idle machines to keep at the least
     kernels: dict[str, str] | None = None  # variables that force numerical kernels; by default, those of this shell
     # Admits jobs into the cores that running ones leave idle. If those wait for a third of their time, that gives about
-    # a quarter more jobs an hour than `mpiexec`, in simulation. It is off because no machine can be added for a job
-    # whose load then rises, so that job may be late. Turn it on for a pool that cannot grow, has a queue, and runs
-    # steady loads. See journal/admitting-by-load.md.
+    # a quarter more jobs an hour than `mpiexec`, in simulation, and 2% more for short jobs on real cores. It is off
+    # because no machine can be added for a job whose load then rises, so that job may be late. Turn it on for a pool
+    # that cannot grow, has a queue, and runs long, steady jobs. See journal/admitting-by-load.md.
     admit_by_load: bool = False
 
 
