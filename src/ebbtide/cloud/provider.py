@@ -50,7 +50,7 @@ class PartlyListedError(CloudError):
 
 
 def with_choice(token: str, choice: int) -> str:
-    """A token says which of `ProviderSpec.choices` it is for, so that a repeat by any leader asks for the same one."""
+    """A token says which of `ProviderSpec.offers` it is for, so that a repeat by any leader asks for the same one."""
     return f"{token}-c{choice}" if choice else token
 
 

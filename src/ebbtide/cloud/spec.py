@@ -1,14 +1,32 @@
 """Which cloud to use, as settings files state it."""
 
 import re
-from itertools import product, starmap
-from typing import Annotated, ClassVar, Literal, NamedTuple, Self
+from itertools import product
+from typing import Annotated, ClassVar, Literal, Self
 
 from msgspec import Meta, Struct, structs
 
 MOST_CHOICES = 32  # each takes a second to try, and a shortage is forgotten unless it is confirmed within a minute
 
 _Several = Annotated[list[str], Meta(min_length=1)]
+
+
+class Offer(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """One way to ask for machines: a type, in one zone and market. EC2 calls it a capacity pool."""
+
+    type: str = ""  # this and the zone are the provider's own words, or empty where there is no choice
+    zone: str = ""
+    spot: bool = False
+    slots: Annotated[int, Meta(ge=0, le=1024)] = 0  # 0 stands for the pool's `slots_per_machine`
+    price: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # of a machine for an hour; 0 if it is not known
+    processor: str = ""  # offers that differ in this are taken to compute differently
+
+    @property
+    def market(self) -> str:
+        return "spot" if self.spot else "on-demand"
+
+    def __str__(self) -> str:
+        return " ".join(filter(None, [self.market, self.type, self.zone and f"in {self.zone}"]))
 
 
 class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
@@ -18,14 +36,20 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
     title: ClassVar[str]  # as in "EC2 machines"
     frozen_s: ClassVar[float] = 100.0  # the reaper ends a machine that the provider reports as frozen for this long
     launches_per_s: ClassVar[float] = 2.0  # beyond a first few, needs that arise faster are merged into one launch
+    machines_meter: ClassVar[tuple[int, float] | None] = None  # if it limits machines too: a burst, then a second
+    bills_by_second: ClassVar[bool] = False  # after a machine's first minute. Otherwise every started minute counts
     is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
     lists_late: ClassVar[bool] = True  # a new machine may be missing from its listings for a while
     place_key: ClassVar[str | None] = None  # the setting that says where machines are, which cannot change under them
 
     @property
+    def offers(self) -> list[Offer]:
+        """The ledger picks among them by price, or else in this order, and says which in each launch's token."""
+        return [Offer()]
+
+    @property
     def choices(self) -> int:
-        """In how many ways a machine can be asked for. The ledger tries them in order: see `provider.with_choice`."""
-        return 1
+        return len(self.offers)
 
     @property
     def listing_age_s(self) -> float:
@@ -118,29 +142,14 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
             raise ValueError(f"subnets, instance types and markets make {self.choices} choices, over {MOST_CHOICES}")
 
     @property
-    def offers(self) -> list["Offer"]:
+    def offers(self) -> list[Offer]:
         """The preferred comes first. A zone's are all tried before the next's, since ranks in two zones talk slowly."""
         markets = [True, False] if self.on_demand_fallback else [self.spot]
-        return list(starmap(Offer, product(_listed(self.subnet), markets, _listed(self.instance_type))))
-
-    @property
-    def choices(self) -> int:
-        return len(self.offers)
+        ways = product(_listed(self.subnet), markets, _listed(self.instance_type))
+        return [Offer(type=type or "", zone=subnet or "", spot=spot) for subnet, spot, type in ways]
 
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         return structs.replace(self, slots_per_machine=slots_per_machine)
-
-
-class Offer(NamedTuple):
-    """One way to ask EC2 for machines. None leaves a setting to the launch template."""
-
-    subnet: str | None
-    is_spot: bool
-    instance_type: str | None
-
-    def __str__(self) -> str:
-        where = self.subnet and f"in {self.subnet}"
-        return " ".join(filter(None, ["Spot" if self.is_spot else "on-demand", self.instance_type, where]))
 
 
 def _listed(given: str | list[str] | None) -> list[str | None]:

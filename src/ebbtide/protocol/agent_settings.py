@@ -14,6 +14,7 @@ from ebbtide.transport.identity import Identity
 ENLISTED_FILE = "enlisted"  # the agent makes it once it is up. From then on it powers off if it is abandoned
 PREEMPTED_FILE = "preempted"  # the cloud makes it to give notice. It holds the real seconds left, or is empty
 USUAL_NOTICE_S = 120.0  # what an empty one stands for
+WARNED_FILE = "warned"  # the cloud makes it when the machine is likely to be ended, though no time is set yet
 TROUBLE_FILE = "trouble"  # the cloud says in it what an operator must mend on this machine
 LEASE_FILE = "lease"  # the agent keeps in it the number of its last heartbeat, and the seconds then left of its lease
 LEASE_FORMAT = "<Qd"

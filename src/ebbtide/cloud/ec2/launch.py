@@ -46,8 +46,8 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstra
         "MinCount": 1,
         "MaxCount": count,
         "ImageId": spec.image,
-        "InstanceType": offer.instance_type,
-        "SubnetId": offer.subnet,
+        "InstanceType": offer.type or None,
+        "SubnetId": offer.zone or None,
         "SecurityGroupIds": spec.security_groups,
         "IamInstanceProfile": spec.instance_profile and {"Name": spec.instance_profile},
         "InstanceInitiatedShutdownBehavior": "terminate",
@@ -60,7 +60,7 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstra
         request["LaunchTemplate"] = {key: template, "Version": str(spec.launch_template_version)}
         # Whatever the template says, a machine must be able to read its notices, and to be ended.
         request["MetadataOptions"]["HttpEndpoint"], request["DisableApiTermination"] = "enabled", False
-    if offer.is_spot:
+    if offer.spot:
         options = {"SpotInstanceType": "one-time", "InstanceInterruptionBehavior": "terminate"}
         request["InstanceMarketOptions"] = {"MarketType": "spot", "SpotOptions": options}
     return {key: value for key, value in request.items() if value is not None}
