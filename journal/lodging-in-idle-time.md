@@ -66,7 +66,7 @@ The simulator also turned out to compute a spread job's round trips and never ch
 One run of 336c5b08, on the same twelve VMs (AMD EPYC, family 26), with a quota of 12. The references had ended 19 minutes before it began.
 
 ```sh
-python -m benchmarks.fleet report benchmarks/fleet/latest.json --references benchmarks/fleet/latest-references.jsonl
+git checkout a9427516 && python -m benchmarks.fleet report benchmarks/fleet/latest.json --references benchmarks/fleet/latest-references.jsonl
 ```
 
 **It billed 323 machine-minutes, against 312 for `mpiexec`, or 1.035.** Every answer was right. `groundwater` was late, at 1.27, and said so; the other eleven took 0.93 to 1.08. The baselines' median error was 3.5%, and the worst 9%.

@@ -17,7 +17,7 @@ three `mpiexec` runs, each alone on a machine. `--minutes N` runs the first N mi
 These figures are of real compute, on rented AMD EPYC VMs with round trips of 3 ms. The stores ran on three more VMs, which are
 not billed, with `tuning.save_every_s` at 60. Each row is one run. **The references and each row had different VMs** of one model, and `adaptive`'s
 workers timed 5% less computing than `fixed`'s, so up to half of the saving may be the machines.
-`python -m benchmarks.fleet report benchmarks/fleet/adaptive.json` prints each job's figures, and so does `fixed.json`.
+At a9427516, `python -m benchmarks.fleet report benchmarks/fleet/adaptive.json` prints each job's figures, and so does `fixed.json`.
 
 | policy | machine-minutes | booting, or with no worker | billed cores busy | all jobs' time over MPI's | jobs over 1.10 |
 | --- | --- | --- | --- | --- | --- |

@@ -50,7 +50,7 @@ On the simulator's even machines, `desk` still bills 268 machine-minutes. `thras
 One run, on d57a5cad with `HOME_ROOM` added. The references came from the same twelve VMs (AMD EPYC, family 25), in the 38 minutes before it. The quota was 12.
 
 ```sh
-python -m benchmarks.fleet report benchmarks/fleet/at-home.json --references benchmarks/fleet/at-home-references.jsonl
+git checkout a9427516 && python -m benchmarks.fleet report benchmarks/fleet/at-home.json --references benchmarks/fleet/at-home-references.jsonl
 ```
 
 **It billed 398 machine-minutes, against 399 for `mpiexec`.** Every answer was right, and two jobs were late. The run before had billed 1.07 of its references, which came from other VMs.

@@ -10,6 +10,7 @@ else:  # shipped to a cluster, or run by mpiexec
 
 WORKERS = 8  # every job's fixed size, and every machine's cores
 MINUTES = 30
+SAMPLED = 10  # iterations, that stand for all of a job's
 
 
 @dataclass(frozen=True)
@@ -24,13 +25,23 @@ class FleetJob:
     swing: tuple[float, float, float] = (0, 1, 0)  # of the load: amplitude, period in minutes, and phase in turns
     hot: tuple[float, float, float] = (0, 1, 1)  # the hot spot's share of the tiles, cost factor, and minutes a lap
     tiles: int = 72
-    max_workers: int = 24
     submit_minute: int = 0
     minutes: int = MINUTES
 
     @property
     def talks_at_each_step(self):
         return self.solver in (solvers.Seismic, solvers.Maxwell, solvers.Krylov)
+
+    @property
+    def blocks(self):
+        """As the manual advises."""
+        return min(WORKERS if self.talks_at_each_step else 3 * WORKERS, self.tiles)
+
+    def sample(self, iterations, offset):
+        """Evenly spaced iterations. Of a job with periodic output, they are one period."""
+        if self.solver is solvers.Maxwell:
+            return range(SAMPLED)
+        return [int((number + offset) * iterations / SAMPLED) for number in range(SAMPLED)]
 
     def load(self, iteration):
         amplitude, period, phase = self.swing
@@ -48,9 +59,9 @@ class FleetJob:
 JOBS = {
     job.name: job
     for job in (
-        FleetJob("seismic", solvers.Seismic, 31, 50, tiles=64, max_workers=16),
-        FleetJob("antenna", solvers.Maxwell, 47, 60, serial=10, tiles=64, max_workers=16),
-        FleetJob("groundwater", solvers.Krylov, 41, 100, swing=(0.4, 15, 0.5), tiles=64, max_workers=16),
+        FleetJob("seismic", solvers.Seismic, 31, 50, tiles=64),
+        FleetJob("antenna", solvers.Maxwell, 47, 60, serial=10, tiles=64),
+        FleetJob("groundwater", solvers.Krylov, 41, 100, swing=(0.4, 15, 0.5), tiles=64),
         FleetJob("pendulums", solvers.Pendulums, 34, 1500),
         FleetJob("burner", solvers.Flame, 39, 400, hot=(0.08, 3, 40)),
         FleetJob("wildfire", solvers.Flame, 55, 400, swing=(0.5, 10, 0.25), hot=(0.25, 1.6, 15)),

@@ -1,4 +1,4 @@
-"""A job of the fleet, for Ebbtide. Each block is one tile."""
+"""A job of the fleet, for Ebbtide. Each block has the same number of tiles."""
 
 from dataclasses import replace
 
@@ -9,13 +9,14 @@ import ebbtide
 
 
 class Solve(ebbtide.Job):
-    """Runs one of the fleet's jobs, with a block for each tile."""
+    """Runs one of the fleet's jobs. With `tiles`, the problem has that many, and each is a block."""
 
     def __init__(self, name, iterations, tiles=0):
-        self.name, self.iterations, self.blocks = name, iterations, tiles or JOBS[name].tiles
+        self.name, self.iterations = name, iterations
+        self.tiles, self.blocks = tiles or JOBS[name].tiles, tiles or JOBS[name].blocks
 
     def cache(self, block):
-        job = replace(JOBS[self.name], tiles=self.blocks)
+        job = replace(JOBS[self.name], tiles=self.tiles)
         return job.solver(job, block.index, self.blocks)
 
     def setup(self, block):

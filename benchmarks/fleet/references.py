@@ -1,4 +1,4 @@
-"""The `mpiexec` runs that the fleet is held against, and the file that keeps them."""
+"""The `mpiexec` runs that give the fleet's answers, and the file that keeps them."""
 
 import json
 import math
@@ -10,7 +10,6 @@ import sys
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
-from itertools import accumulate, count, takewhile
 from pathlib import Path
 
 import msgspec
@@ -41,16 +40,6 @@ class MpiRun(Struct):
     seconds: list[float] = []
     computing_s: list[float] = []  # core-seconds
     answers: list[float] = []
-
-
-class Turn(Struct):
-    """One minute's worth of a job's iterations, on one machine. Only the first minute counts the launch."""
-
-    job: str
-    minute: int
-    hardware: Hardware
-    seconds: float
-    computing_s: float
 
 
 class Reference(Struct):
@@ -85,58 +74,29 @@ def probe() -> Hardware:
     return Hardware(cpu.expand(r"\3, family \1, model \2") if cpu else os.uname().machine, *rates)
 
 
-def _mpiexec(job: str, minutes: int, first: int = 0) -> Iterator[tuple[float, float, float, float]]:
+def mpiexec(job: str, minutes: int, *offset: float) -> Iterator[tuple[float, float, float, float]]:
     """Runs alone on this machine, with a rank bound to each core. Yields the lines of on_mpi.py."""
     cores = sorted(os.sched_getaffinity(0))[:WORKERS]
     if len(cores) < WORKERS:
         sys.exit(f"{WORKERS} ranks need a core each, and there are {len(cores)}")
     binding = "user:" + ",".join(map(str, cores))
     command = [str(Path(sys.executable).with_name("mpiexec")), "-n", str(WORKERS), "-bind-to", binding]
-    command += [sys.executable, str(HERE / "on_mpi.py"), job, str(minutes), str(JOBS[job].tiles), str(first)]
-    with subprocess.Popen(command, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE) as mpiexec:
-        yield from map(json.loads, mpiexec.stdout)
-    if mpiexec.returncode:
-        sys.exit(f"mpiexec ended with status {mpiexec.returncode}")
+    command += [sys.executable, str(HERE / "on_mpi.py"), job, str(minutes), str(JOBS[job].tiles), *map(str, offset)]
+    with subprocess.Popen(command, env=os.environ | ENVIRONMENT, stdout=subprocess.PIPE) as ranks:
+        yield from map(json.loads, ranks.stdout)
+    if ranks.returncode:
+        sys.exit(f"mpiexec ended with status {ranks.returncode}")
 
 
 def run_mpi(job: str, minutes: int, path: Path) -> None:
     """One whole run. The file is rewritten as it goes."""
     run, launched_at = MpiRun(job, probe()), time.time()
-    for at, computing_s, _, answer in _mpiexec(job, minutes):
+    for at, computing_s, _, answer in mpiexec(job, minutes):
         run.seconds.append(round(at - launched_at, 1))
         run.computing_s.append(round(computing_s))
         run.answers.append(answer)
         path.write_bytes(msgspec.json.encode(run) + b"\n")
         print(f"{job}: minute {len(run.seconds)} of {minutes} at {run.seconds[-1]} s", flush=True)
-
-
-def run_turns(minutes: dict[str, int], machine: int, machines: int, path: Path) -> None:
-    """Runs this machine's share of all jobs' minutes, which are dealt so that every job visits every machine.
-
-    Machines differ by more than the 10% that a job may lose, so a job is held to the mean of the pool.
-    """
-    hardware = probe()
-    with path.open("wb", buffering=0) as file:
-        for minute in range(max(minutes.values())):
-            for number, job in enumerate(minutes):
-                if minute < minutes[job] and (number + minute) % machines == machine:
-                    launched_at = time.time()
-                    ((at, computing_s, seconds, _),) = _mpiexec(job, 1, minute)
-                    turn = Turn(job, minute, hardware, seconds if minute else at - launched_at, computing_s)
-                    file.write(msgspec.json.encode(turn) + b"\n")
-
-
-def join_turns(paths: list[Path], out: Path) -> None:
-    """Adds up all machines' turns into one run for each job. The answers are those of the committed whole runs."""
-    turns = [turn for path in paths for turn in msgspec.json.Decoder(Turn).decode_lines(path.read_bytes())]
-    whole = msgspec.json.Decoder(MpiRun).decode_lines((HERE / "references.jsonl").read_bytes())
-    answers, by_minute, runs = {run.job: run.answers for run in whole}, {(t.job, t.minute): t for t in turns}, []
-    for job in answers:
-        if own := list(takewhile(bool, (by_minute.get((job, minute)) for minute in count()))):
-            seconds = [round(total, 1) for total in accumulate(turn.seconds for turn in own)]
-            computing_s = [round(total) for total in accumulate(turn.computing_s for turn in own)]
-            runs.append(MpiRun(job, own[0].hardware, seconds, computing_s, answers[job][: len(own)]))
-    out.write_bytes(msgspec.json.Encoder().encode_lines(runs))
 
 
 def read_references(path: Path, minutes: dict[str, int]) -> dict[str, Reference]:

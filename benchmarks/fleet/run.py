@@ -3,7 +3,9 @@
 import asyncio
 import itertools
 import time
+from collections import defaultdict
 from pathlib import Path
+from statistics import fmean
 
 from msgspec import Struct
 
@@ -30,8 +32,11 @@ class JobRun(Struct):
     baseline_s: float
     stretch_limit: float
     computing_s: float  # core-seconds, as the workers timed them
-    sizes: list[int]
-    moves: int  # changes that kept the size
+    charged_s: float  # machine-seconds
+    worker_s: dict[str, float]  # by host
+    machines: float  # that it was spread over, on average
+    handoffs: int
+    paused_s: float  # for those
     rollbacks: int
 
 
@@ -42,8 +47,8 @@ class FleetRun(Struct):
     machine_minutes: int
     booting_minutes: float
     empty_minutes: float  # up, with no worker
-    uncharged_minutes: float  # all that `ebbtide cost` charges to no job
-    most_machines: int
+    held: list[int]  # machines, at even intervals
+    launches: int
     machines_left: int
     jobs: list[JobRun]
 
@@ -69,9 +74,22 @@ def show(elapsed_s: float, jobs: list[api.JobStatus], machines: list[api.Machine
         )
 
 
-def describe(client: Client, status: api.JobStatus, minutes: int) -> JobRun:
+class Whereabouts:
+    """Where one job's workers have been."""
+
+    def __init__(self) -> None:
+        self.worker_s = defaultdict[str, float](float)  # by host
+        self.spreads: list[int] = []
+
+    def note(self, job: api.JobStatus, machines: list[api.MachineView], passed_s: float) -> None:
+        if hosts := {one.host: one.jobs[job.id] for one in machines if one.host and one.jobs.get(job.id)}:
+            self.spreads.append(len(hosts))
+            for host, workers in hosts.items():
+                self.worker_s[host] += workers * passed_s
+
+
+def describe(client: Client, status: api.JobStatus, minutes: int, where: Whereabouts) -> JobRun:
     changes, samples = client.resizes(status.id), client.series(status.id).samples
-    sizes = [WORKERS, *(change.to_workers for change in changes if change.from_workers != change.to_workers)]
     timed = [(b.iteration - a.iteration, b) for a, b in itertools.pairwise(samples) if b.work_s is not None]
     computing_s = sum(count * (sample.work_s + (sample.serial_s or 0)) for count, sample in timed)
     return JobRun(
@@ -83,8 +101,11 @@ def describe(client: Client, status: api.JobStatus, minutes: int) -> JobRun:
         baseline_s=status.shadow_s,
         stretch_limit=status.limits.stretch,
         computing_s=computing_s * status.iteration / max(1, sum(count for count, _ in timed)),
-        sizes=sizes,
-        moves=len(changes) - len(sizes) + 1,
+        charged_s=60 * status.machine_minutes,
+        worker_s=dict(where.worker_s),
+        machines=fmean(where.spreads or [0]),
+        handoffs=len(changes),
+        paused_s=sum(change.pause_s for change in changes),
         rollbacks=status.rollbacks,
     )
 
@@ -96,14 +117,14 @@ def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRu
         raise SystemExit("the cluster still holds machines; wait until `ebbtide machines` lists none")
     ids: dict[str, str] = {}
     began = looked_at = working_at = time.time()
-    shown_at = empty_s = most_machines = 0
+    shown_at = empty_s = 0.0
+    whereabouts, counts = defaultdict[str, Whereabouts](Whereabouts), []
     with cluster.client() as client:
         while True:
             for job in (JOBS[name] for name in minutes if name not in ids):
                 if time.time() >= began + 60 * job.submit_minute:
                     params = {"name": job.name, "iterations": minutes[job.name] * job.iterations_a_minute}
-                    sizes = {"workers": WORKERS, "max_workers": job.max_workers}
-                    ids[job.name] = client.submit(TARGET, params, name=job.name, policy=policy, **sizes).id
+                    ids[job.name] = client.submit(TARGET, params, name=job.name, policy=policy, workers=WORKERS).id
             jobs, statement = [client.job(id) for id in ids.values()], asyncio.run(read_statement(cluster))
             ours = statement.machines[len(earlier) :]
             held = {machine.id: machine for machine in ours if machine.ended_s is None}
@@ -111,7 +132,10 @@ def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRu
             used = {view.id for view in views if any(view.jobs.values())}
             now, billed = time.time(), sum(machine.minutes(statement.now_s) for machine in ours)
             empty_s += (now - looked_at) * sum(m.up_s is not None and id not in used for id, m in held.items())
-            looked_at, most_machines = now, max(most_machines, len(held))
+            for status in jobs:
+                whereabouts[status.name].note(status, views, now - looked_at)
+            looked_at = now
+            counts.append(len(held))
             if now >= shown_at + SHOW_S:
                 show(now - began, jobs, views, billed)
                 shown_at = now
@@ -125,8 +149,8 @@ def run_fleet(cluster: Cluster, policy: str, minutes: dict[str, int]) -> FleetRu
             machine_minutes=billed,
             booting_minutes=sum((m.up_s or m.ended_s or statement.now_s) - m.requested_s for m in ours) / 60,
             empty_minutes=empty_s / 60,
-            uncharged_minutes=sum(line.machine_minutes for line in client.cost(since=began).lines if not line.job),
-            most_machines=most_machines,
+            held=counts,
+            launches=len(ours),
             machines_left=len(held),
-            jobs=[describe(client, job, minutes[job.name]) for job in jobs],
+            jobs=[describe(client, job, minutes[job.name], whereabouts[job.name]) for job in jobs],
         )

@@ -41,13 +41,13 @@ def fit(job: FleetJob, minutes: int, runs: list[MpiRun]) -> Job:
             job.name,
             "stencil" if job.talks_at_each_step else "relaxation",
             60.0 * job.submit_minute,
-            *(WORKERS, 1, job.max_workers),
+            *(WORKERS, 1, job.blocks),
             iterations,
-            job.tiles,
-            sum(getattr(value, "nbytes", 0) for value in job.solver(job, 0, job.tiles).setup().values()),
+            job.blocks,
+            sum(getattr(value, "nbytes", 0) for value in job.solver(job, 0, job.blocks).setup().values()),
             list(enumerate(work_s.tolist())),
             serial_s,
-            Hot(share, factor, job.tiles / lap / job.iterations_a_minute),
+            Hot(share, factor, job.blocks / lap / job.iterations_a_minute),
             Noise(block=noise),
         )
 

@@ -6,15 +6,15 @@ import shutil
 import subprocess
 import sys
 from pathlib import Path
+from statistics import fmean
 
-import msgspec
 import pytest
 
-from benchmarks.fleet import references
-from benchmarks.fleet.__main__ import report
 from benchmarks.fleet.jobs import JOBS
-from benchmarks.fleet.references import HERE, TOLERANCE, Hardware, MpiRun, join_turns, read_references, run_turns
+from benchmarks.fleet.references import HERE, TOLERANCE, read_references
+from benchmarks.fleet.report import report
 from benchmarks.fleet.run import FleetRun, JobRun
+from benchmarks.fleet.samples import Sample
 from benchmarks.fleet.simulated import simulate_fleet
 from ebbtide.job.process.environment import ENVIRONMENT
 
@@ -41,27 +41,31 @@ def test_two_ranks_and_four_blocks_give_one_answer(name, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("time_s", "result", "minutes", "verdict"),
-    [(109, 5.0, 2, "ok"), (111, 5.0, 2, "LATE"), (90, 5.000001, 2, "WRONG ANSWER"), (90, 5.0, 3, "no reference")],
+    ("time_s", "error", "worker_s", "verdict"),
+    [
+        (109, 0, {"fast": 800}, "ok"),
+        (111, 0, {"fast": 800}, "LATE"),
+        (131, 0, {"fast": 400, "slow": 400}, "ok"),
+        (133, 0, {"fast": 400, "slow": 400}, "LATE"),
+        (90, 1e-7, {"fast": 800}, "WRONG ANSWER"),
+        (90, 0, {"fast": 400, "other": 400}, "no reference"),
+    ],
 )
-def test_a_job_is_held_to_the_median_mpi_run_of_its_length(tmp_path, capsys, time_s, result, minutes, verdict):
-    runs = [MpiRun("shield", Hardware("", 1, 1), [40, end_s], [200, 480], [2.0, 5.0]) for end_s in (150, 100, 95)]
-    (path := tmp_path / "references.jsonl").write_bytes(msgspec.json.Encoder().encode_lines(runs))
-    job = JobRun("shield", minutes, "completed", result, time_s, 100, 1.1, 480, [8], 0, 0)
-    assert report(FleetRun("fixed", 2, 0, 0, 0, 1, 0, [job]), path) == (verdict == "ok")
+def test_a_job_is_held_to_mpiexec_on_the_machines_that_it_used(capsys, time_s, error, worker_s, verdict):
+    samples = [
+        Sample("shield", 2, host, seconds, 480) for host, seconds in (("fast", 95), ("fast", 105), ("slow", 150))
+    ]
+    answer = read_references(HERE / "references.jsonl", {"shield": 2})["shield"].answer * (1 + error)
+    job = JobRun("shield", 2, "completed", answer, time_s, 100, 1.1, 480, 100, worker_s, 1, 0, 0, 0)
+    assert report(FleetRun("fixed", 2, 0, 0, [1], 1, 0, [job]), samples) == (verdict == "ok")
     assert f"| {verdict} |" in capsys.readouterr().out
 
 
-def test_turns_hold_each_job_to_the_mean_of_unlike_machines(tmp_path, monkeypatch):
-    minutes, paths = {"shield": 4, "burner": 2}, [tmp_path / "fast", tmp_path / "slow"]
-    monkeypatch.setattr(references, "probe", lambda: Hardware("", 1, 1))
-    for machine, took_s in enumerate((40, 80)):
-        monkeypatch.setattr(references, "_mpiexec", lambda *_, s=took_s: [(references.time.time() + s, 5 * s, s, 0.0)])
-        run_turns(minutes, machine, 2, paths[machine])
-    join_turns(paths, tmp_path / "joined")
-    joined, whole = (read_references(path, minutes) for path in (tmp_path / "joined", HERE / "references.jsonl"))
-    for name, length in minutes.items():
-        assert joined[name].seconds == pytest.approx([60 * length], abs=5) and whole[name].agrees(joined[name].answer)
+@pytest.mark.parametrize("job", JOBS.values(), ids=JOBS)
+def test_the_samples_before_and_after_a_run_have_the_mean_load_of_the_whole(job):
+    iterations = job.minutes * job.iterations_a_minute
+    sampled = [job.load(iteration) for offset in (0.25, 0.75) for iteration in job.sample(iterations, offset)]
+    assert fmean(sampled) == pytest.approx(fmean(map(job.load, range(iterations))), rel=0.005)
 
 
 def test_a_simulated_job_of_the_fleet_takes_about_its_mpi_time_at_fixed_size():
