@@ -1,0 +1,10 @@
+# The bill on separate machines
+
+## The questions
+
+[One host](where-the-bill-goes.md) left 0.18 to 0.29 of the bill idle, and could not say how much of that is its own doing. Its machines have 4 cores, share one kernel's scheduler and one memory bus,
+and run by a clock that is eight times too fast. The fleet's twelve jobs need 96 cores at their fixed sizes, so one host cannot hold them either.
+
+| run | on | what it answers |
+| --- | --- | --- |
+| The fleet's first 12 minutes | 11 VMs of 8 cores, and three small ones for the controller and the stores | At real speed, with a real network and uneven machines: how full do the shared machines get, what keeps the pool from shrinking, and is any job late? |
