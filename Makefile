@@ -4,10 +4,13 @@ BIN := .venv/bin
 JOBS ?= $(shell $(PYTHON) -c "import os; print(min(24, max(2, len(os.sched_getaffinity(0)) * 3 // 4)))")
 PYTEST = PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal --durations 10
 
-.PHONY: demo test test-slow test-all lint
+.PHONY: demo docs test test-slow test-all lint
 
 demo: .venv/installed
 	$(BIN)/ebbtide demo
+
+docs: .venv/installed-dev
+	$(BIN)/python -m tests.docs.reference
 
 test: .venv/installed-dev .tools/installed
 	$(PYTEST) -m quick

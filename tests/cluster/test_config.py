@@ -113,7 +113,7 @@ def test_the_manuals_files_load(load, tmp_path, page):
     examples = re.findall(r"```toml\n(.*?)```", (Path(__file__).parents[2] / "docs" / page).read_text(), re.S)
     assert examples
     for example in examples:
-        if "target =" in example:
+        if example.startswith(("target", "command")):
             (tmp_path / "job.toml").write_text(example)
             load_job_config(str(tmp_path / "job.toml"))
         else:

@@ -104,7 +104,7 @@ def test_files_of_settings_load(page, tmp_path):
     file = tmp_path / "listing.toml"
     for listing in listings(page, "toml"):
         file.write_text(listing)
-        assert load_job_config(str(file)) if "target =" in listing else load_config(file)
+        assert load_job_config(str(file)) if re.match("target|command", listing) else load_config(file)
 
 
 def test_the_manual_has_every_format_at_its_version():

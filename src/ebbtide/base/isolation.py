@@ -10,9 +10,9 @@ ACCOUNT = 65534  # `nobody`, which has this user and group id on every host
 class Isolation(Struct, frozen=True, forbid_unknown_fields=True):
     """The `[isolation]` table. Its paths are absolute, and mean the same on every host."""
 
-    hidden: list[str] = []  # files and folders that no such job reaches. The cluster and each machine add their own
-    readable: list[str] = []  # private folders that such jobs may read, but for what is hidden or private in them
-    writable: list[str] = []  # the folders in which such jobs may have `--unsaved` paths
+    hidden: list[str] = []  # paths that isolated jobs never reach, besides the cluster's own files
+    readable: list[str] = []  # private folders or files that isolated jobs may read
+    writable: list[str] = []  # the folders in which isolated jobs may have `--unsaved` paths
 
     def hiding(self, *paths: str | os.PathLike[str] | None) -> "Isolation":
         added = (os.path.abspath(path) for path in paths if path)

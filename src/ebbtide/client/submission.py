@@ -54,38 +54,38 @@ class JobConfig(Struct, frozen=True):
 
     target: str = ""  # "FILE.py:Class" or "package.module:Class"
     command: Annotated[list[str], Meta(min_length=1)] | None = None  # in place of `target`: an MPI program
-    directory: str | None = None  # with `command`: where it is given
+    directory: str | None = None  # with `command`: the folder to ship
     stdin: str | None = None  # with `command`: the file that rank 0 reads
-    ranks: Size | None = None  # with `command`: by default, one for each of its `workers`
-    name: str | None = None
-    workers: Size | None = None  # the size that it would run at without Ebbtide
-    min_workers: Size | None = None
-    max_workers: Size | None = None
-    threads: Annotated[int, Meta(ge=1, le=MAX_THREADS)] | None = None  # of each rank; by default, OMP_NUM_THREADS
-    memory: str | None = None  # the most that each rank takes, such as "1.5G"
-    python: str | None = None  # with `target`: an interpreter, or the folder of an environment
-    stretch: Annotated[float, Meta(ge=1)] | None = None
-    reference_s: Annotated[float, Meta(gt=0)] | None = None  # what it takes under `mpiexec`, at its fixed size
-    reference_iterations: Size | None = None  # how many iterations take that long; by default, the whole job
-    policy: str | None = None
-    stall_s: Annotated[float, Meta(gt=0)] | None = None
-    max_time_s: Annotated[float, Meta(ge=0)] | None = None  # it is suspended once it has run for this long
-    max_cost: Annotated[float, Meta(ge=0)] | None = None  # or has used this many machine-minutes
-    priority: Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)] = 0
-    preemptible: bool = False
-    after: list[str] = []  # jobs that must complete first: ids, names or patterns
-    files_from: str | None = None  # one more such job, whose files this one then starts from
-    array: str | None = None  # such as "0-19": one job for each, with that number in place of `{index}`
-    from_job: str | None = None  # start from this job's saved state
-    keep_iterating: bool | None = None  # with `from_job`; False computes only the result
-    variables: str | None = None  # with `from_job`: "new" starts even if that job kept more than its state
-    include: list[str] = []  # further files to ship, within the folder of the target
-    folders: Folders | None = None  # whether the ranks have "one" directory, or one "each"
-    unsaved: list[str] = []  # what it may change outside its directory, with no rollback
-    own: list[str] = []  # further folders that go with the job, which may change them
-    params: dict[str, Any] = {}
-    policy_options: dict[str, float] = {}
-    env: dict[str, str | int | float] = {}  # variables to set over the submitter's own
+    ranks: Size | None = None  # with `command`: the number of ranks; by default, `workers`
+    name: str | None = None  # as `--name`
+    workers: Size | None = None  # as `--workers`
+    min_workers: Size | None = None  # as `--min-workers`
+    max_workers: Size | None = None  # as `--max-workers`
+    threads: Annotated[int, Meta(ge=1, le=MAX_THREADS)] | None = None  # as `--threads`
+    memory: str | None = None  # as `--memory`
+    python: str | None = None  # as `--python`
+    stretch: Annotated[float, Meta(ge=1)] | None = None  # as `--stretch`
+    reference_s: Annotated[float, Meta(gt=0)] | None = None  # as `--reference-time`, in seconds
+    reference_iterations: Size | None = None  # as `--reference-iterations`
+    policy: str | None = None  # as `--policy`
+    stall_s: Annotated[float, Meta(gt=0)] | None = None  # as `--stall-s`
+    max_time_s: Annotated[float, Meta(ge=0)] | None = None  # as `--max-time`, in seconds
+    max_cost: Annotated[float, Meta(ge=0)] | None = None  # as `--max-cost`
+    priority: Annotated[int, Meta(ge=-MAX_PRIORITY, le=MAX_PRIORITY)] = 0  # as `--priority`
+    preemptible: bool = False  # as `--preemptible`
+    after: list[str] = []  # as `--after`
+    files_from: str | None = None  # as `--files-from`
+    array: str | None = None  # as `--array`
+    from_job: str | None = None  # as `--from`
+    keep_iterating: bool | None = None  # as `--keep-iterating`
+    variables: str | None = None  # as `--variables`
+    include: list[str] = []  # as `--include`
+    folders: Folders | None = None  # as `--folders`
+    unsaved: list[str] = []  # as `--unsaved`
+    own: list[str] = []  # as `--own`
+    params: dict[str, Any] = {}  # a table of the class's arguments
+    policy_options: dict[str, float] = {}  # a table of the policy's options
+    env: dict[str, str | int | float] = {}  # a table of variables to set over your own
 
 
 def load_job_config(target: str) -> JobConfig:

@@ -102,24 +102,25 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
     is_remote = True
     place_key = "region"
 
-    region: str
-    launch_template: str | None = None  # its id or name. It may give any of the five settings after its version
+    region: str  # run `ebbtide down` before you change it
+    launch_template: str | None = None  # an id or name; it may supply the five settings after its version
+    # Or a number, or "$Latest".
     launch_template_version: Annotated[int, Meta(ge=1)] | Literal["$Default", "$Latest"] = "$Default"
     image: str | None = None  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
-    instance_type: str | _Several | None = None
-    subnet: str | _Several | None = None
-    security_groups: _Several | None = None
-    instance_profile: str | None = None  # lets a machine mark itself as enlisted
+    instance_type: str | _Several | None = None  # one, or several to try in turn
+    subnet: str | _Several | None = None  # one, or several to try in turn
+    security_groups: _Several | None = None  # a list of ids
+    instance_profile: str | None = None  # the machines' role
     metadata_url: Annotated[str, Meta(pattern="^http://")]  # where a machine finds its instance metadata service
     slots_per_machine: Annotated[int, Meta(ge=1)] = 16
-    spot: bool = False
-    on_demand_fallback: bool = False  # with `spot`
-    python: str = "python3"  # on the image
-    directory: str = "/var/lib/ebbtide"  # on the image
-    tags: dict[str, str] = {}
+    spot: bool = False  # asks for Spot machines
+    on_demand_fallback: bool = False  # asks for on-demand machines when there are no Spot machines
+    python: str = "python3"  # the image's Python with Ebbtide
+    directory: str = "/var/lib/ebbtide"  # the agent's scratch folder
+    tags: dict[str, str] = {}  # for machines and their disks
     endpoint: str | None = None  # of the EC2 API; by default, the region's
-    access_key: str | None = None  # by default, boto3 finds credentials in its usual places
-    secret_key: str | None = None
+    access_key: str | None = None  # a fixed key; by default, boto3 finds credentials in its usual places
+    secret_key: str | None = None  # that key's secret
 
     def __post_init__(self) -> None:
         if (self.access_key is None) != (self.secret_key is None):

@@ -31,29 +31,30 @@ Seconds = Annotated[float, Meta(ge=0)]
 class PoolConfig(Struct, frozen=True):
     """The `[pool]` table."""
 
-    max_machines: Count | None = None  # a cap below the cloud's quota
-    spare_machines: Count = 0  # idle machines to keep at the least
-    kernels: dict[str, str] | None = None  # variables that force numerical kernels; by default, those of this shell
+    max_machines: Count | None = None  # a cap below the quota; `ebbtide pool` overrides it
+    spare_machines: Count = 0  # this many machines' worth of cores is kept free
+    # Variables that force numerical kernels on every machine; by default, those of your shell.
+    kernels: dict[str, str] | None = None
     # Admits jobs into the cores that running ones leave idle. If those wait for a third of their time, that gives about
     # a quarter more jobs an hour than `mpiexec`, in simulation, and 2% more for short jobs on real cores. It is off
     # because no machine can be added for a job whose load then rises, so that job may be late. Turn it on for a pool
     # that cannot grow, has a queue, and runs long, steady jobs. See journal/admitting-by-load.md.
-    admit_by_load: bool = False
+    admit_by_load: bool = False  # starts further jobs in the cores that running jobs leave idle
 
 
 class CloudConfig(Struct, frozen=True):
     """The `[cloud]` table."""
 
-    kind: str = "simulated"  # a key of `KINDS`
-    slots_per_machine: Annotated[int, Meta(ge=1, le=1024)] = 16
-    quota: Annotated[int, Meta(ge=1, le=1_000_000)] = 64  # the most machines that the cloud lets us hold
-    boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)
+    kind: str = "simulated"  # where machines come from: "simulated", "hosts", "slurm" or "ec2"
+    slots_per_machine: Annotated[int, Meta(ge=1, le=1024)] = 16  # the cores of one machine
+    quota: Annotated[int, Meta(ge=1, le=1_000_000)] = 64  # the most machines to hold at once
+    boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)  # the shortest and longest boot; a much slower machine is ended
     host: str = LOOPBACK  # where the reaper and the simulated cloud run
-    capacity: list[tuple[Seconds, Count]] = []  # steps of [from second, machines], of which the controller is not told
-    seed: int = 0
-    local_machines: bool = True  # whether simulated machines run beside the cloud too, or only on hosts that sign up
-    machines_per_host: Annotated[int, Meta(ge=1)] = 1  # on each host that signs up
-    own_cores: bool = False  # a host runs only as many simulated machines as can have a CPU of their own for each slot
+    capacity: list[tuple[Seconds, Count]] = []  # simulated only: unannounced steps of [second, machines]
+    seed: int = 0  # simulated only: fixes the boot times
+    local_machines: bool = True  # simulated only: whether machines also run on the cloud's own host
+    machines_per_host: Annotated[int, Meta(ge=1)] = 1  # simulated only: machines on each other host
+    own_cores: bool = False  # simulated only: runs only as many machines as can have CPUs of their own
     ec2: Ec2Spec | None = None
     slurm: SlurmSpec | None = None
 
@@ -71,36 +72,36 @@ class CloudConfig(Struct, frozen=True):
 class ControllersConfig(Struct, frozen=True):
     """The `[controllers]` table."""
 
-    count: Annotated[int, Meta(ge=1, le=9)] | None = None
-    hosts: list[str] = []
+    count: Annotated[int, Meta(ge=1, le=9)] | None = None  # by default one for each host, or three if replicated
+    hosts: list[str] = []  # where they run; several hosts need `replicated` or `[stores.etcd]`
 
 
 class BucketConfig(Struct, frozen=True):
     """The `[stores.s3]` table."""
 
-    endpoints: Annotated[list[str], Meta(min_length=1)]
-    bucket: str
-    region: str
-    access_key: str = ""
-    secret_key: str = ""
-    session_token: str | None = None  # that goes with temporary keys
-    metadata_url: Annotated[str, Meta(pattern="^http://")] | None = None  # in place of keys, for each host's own role
+    endpoints: Annotated[list[str], Meta(min_length=1)]  # the service's URLs; `AWS_*` and proxy variables are ignored
+    bucket: str  # its name
+    region: str  # its region
+    access_key: str = ""  # a fixed key
+    secret_key: str = ""  # that key's secret
+    session_token: str | None = None  # for temporary keys
+    metadata_url: Annotated[str, Meta(pattern="^http://")] | None = None  # replaces keys with each host's own role
 
 
 class EtcdConfig(Struct, frozen=True):
     """The `[stores.etcd]` table. The files are read on each controller's host."""
 
-    endpoints: Annotated[list[str], Meta(min_length=1)]
-    ca_file: str
-    cert_file: str
-    key_file: str
-    prefix: str = "ebbtide/"  # the deployment's name follows it, so that clusters can share one etcd
+    endpoints: Annotated[list[str], Meta(min_length=1)]  # the members' URLs
+    ca_file: str  # their certificate authority
+    cert_file: str  # the controllers' certificate
+    key_file: str  # that certificate's key
+    prefix: str = "ebbtide/"  # of Ebbtide's keys; the cluster's name follows it
 
 
 class StoresConfig(Struct, frozen=True):
     """The `[stores]` table."""
 
-    hosts: list[str] = []  # a Garage node on each, and an etcd member on each of the first three
+    hosts: list[str] = []  # 3 to 64 hosts with a Garage node each; the first three also run etcd
     checkpoints: str | None = None  # a folder that every machine sees, for a cluster that is not replicated
     s3: BucketConfig | None = None  # an existing bucket for checkpoints, in place of the folder or of Garage
     shared: str | None = None  # a folder that all machines and controllers see, for jobs' directories; "" for none
@@ -111,11 +112,12 @@ class StoresConfig(Struct, frozen=True):
 class ClusterConfig(Struct, frozen=True):
     """The whole cluster file."""
 
-    directory: str = DEFAULT_DIRECTORY  # credentials, settings, logs and stored data
-    replicated: bool = False  # three etcd members, three Garage nodes and standby controllers
-    speed: Annotated[float, Meta(ge=0.01, le=1000)] = 1.0  # shortens boots, billing minutes and the policies' windows
-    history: str | None = None  # a directory in which every process records what it saw
-    first_port: Annotated[int, Meta(ge=1024, le=65000)] | None = None  # by default, any ports that are free
+    directory: str = DEFAULT_DIRECTORY  # holds credentials, settings, logs and stored data; it cannot be moved
+    replicated: bool = False  # uses etcd, Garage and three controllers in place of SQLite and a folder
+    speed: Annotated[float, Meta(ge=0.01, le=1000)] = 1.0  # runs the simulated cloud's clock this many times as fast
+    history: str | None = None  # a folder in which every process records events for `ebbtide audit`
+    # By default any free ports on one host, and 7400 on several.
+    first_port: Annotated[int, Meta(ge=1024, le=65000)] | None = None
     pool: PoolConfig = PoolConfig()
     cloud: CloudConfig = CloudConfig()
     controllers: ControllersConfig = ControllersConfig()

@@ -22,28 +22,28 @@ FORMAT: Final = 5
 class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     """The controller's timeouts and limits. Times are in real seconds."""
 
-    report_every_s: int = 1  # the heartbeat of an agent or coordinator; raised to 2 for a large fleet
-    quiet_s: float = 1.75  # a machine that has been silent for this long gets no new tasks
-    silence_s: float = 5.0  # a machine that has been silent for this long is lost
-    roll_call_s: float = 0.5  # how long a failed attempt's machines have to show that they are alive
-    redial_s: float = 15.0  # how long peers have to reconnect after a takeover, or a pause of the controller
+    report_every_s: int = 1  # the interval between heartbeats; raised to 2 for a large fleet
+    quiet_s: float = 1.75  # a machine that is silent for this long gets no new workers
+    silence_s: float = 5.0  # a machine that is silent for this long is lost
+    roll_call_s: float = 0.5  # how long a crashed job's machines have to show that they are alive
+    redial_s: float = 15.0  # how long machines have to reconnect to a new leader
     mass_silence_s: float = 120.0  # how long the controller suspects its own network if most machines go silent
-    coordinator_s: float = 15.0  # a job whose coordinator is silent for this long starts a new attempt
-    start_s: float = 300.0  # the same for a new attempt, whose coordinator must first load the job's code
+    coordinator_s: float = 15.0  # a job whose coordinator is silent for this long rolls back
+    start_s: float = 300.0  # the same limit for a job that is starting
     suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
-    save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints; `speed` shortens this one
-    save_share: float = SAVE_SHARE  # to keep to this, checkpoints are up to 2.5 times `save_every_s` apart
-    max_rollbacks: int = 10  # a job fails after this many in a row without progress
-    retain_s: float | None = None  # if set, a job is deleted this long after it ended, with all that it stores
-    max_ended_jobs: int | None = None  # if set, the jobs that ended first are deleted to keep to this number
-    store_capacity_gib: float | None = None  # what jobs may store in all, for a store that cannot tell its free space
-    max_jobs: int = 20_000  # unfinished ones
-    max_keys: int = 100_000  # idempotency keys; beyond this the oldest are dropped early
+    save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints
+    save_share: float = SAVE_SHARE  # the share of a core that saving may take before checkpoints are spaced out
+    max_rollbacks: int = 10  # a job fails after this many crashes in a row without progress
+    retain_s: float | None = None  # a job is deleted this long after it ended
+    max_ended_jobs: int | None = None  # the oldest ended jobs are deleted to keep to this number
+    store_capacity_gib: float | None = None  # what all jobs may store; set it for S3, which cannot tell its free space
+    max_jobs: int = 20_000  # the most unfinished jobs
+    max_keys: int = 100_000  # the most idempotency keys that are kept
     cost_period_s: int = 3600  # the finest period of the cost report
-    cost_retain_s: float = 400 * 86400.0
-    use_half_life_s: float = 86400.0  # fair share counts an owner's use by half after this long
-    turn_s: float = 1800.0  # a preemptible job that started in its turn runs this long before fair share preempts it
-    shortest_judged_s: float = SHORTEST_JUDGED_S  # a job that took less gets no verdict; `speed` quickens no start
+    cost_retain_s: float = 400 * 86400.0  # how long costs are kept
+    use_half_life_s: float = 86400.0  # fair share counts past use by half after this long
+    turn_s: float = 1800.0  # how long a preemptible job runs before fair share may preempt it
+    shortest_judged_s: float = SHORTEST_JUDGED_S  # a shorter job gets no verdict on its lateness or saving
 
     def __post_init__(self) -> None:
         for name in self.__struct_fields__:

@@ -40,22 +40,22 @@ class SlurmSpec(ProviderSpec, frozen=True, kw_only=True, tag="slurm"):
     place_key = "conf"
     launches_per_s = 0.1  # each takes four calls to slurmctld
 
-    partition: str | None = None
-    account: str | None = None
-    qos: str | None = None
-    constraint: str | None = None
-    time: str | None = None  # the time limit, as `sbatch` takes it
-    memory: str | None = None  # likewise
-    exclusive: bool = False  # each machine has its node to itself
-    options: tuple[str, ...] = ()  # further ones for `sbatch`
-    setup: tuple[str, ...] = ()  # commands for bash, which run on the node before Ebbtide does
-    # How long before its time limit a machine is emptied. By default it depends on the limit; see `guest.py`.
+    partition: str | None = None  # as for `sbatch`
+    account: str | None = None  # as for `sbatch`
+    qos: str | None = None  # as for `sbatch`
+    constraint: str | None = None  # use it to get one kind of processor
+    time: str | None = None  # each machine's time limit, as in "04:00:00"
+    memory: str | None = None  # each machine's memory, as in "64G"; "0" is the whole node's
+    exclusive: bool = False  # each machine has a node to itself
+    options: tuple[str, ...] = ()  # further long options of `sbatch`
+    setup: tuple[str, ...] = ()  # shell commands that run on the node before Ebbtide does
+    # A machine is replaced this long before its time limit; by default a tenth of `time`, from 2 to 30 minutes.
     notice_s: Annotated[float, Meta(gt=0)] | None = None
-    folder: str = "~/.ebbtide-slurm"  # the controllers, the reaper and the nodes must all see it
+    folder: str = "~/.ebbtide-slurm"  # for machines' credentials and logs; all hosts must see it
     python: str | None = None  # on the nodes; by default, the one that configures the cluster
     programs: str | None = None  # the folder of `sbatch` and the rest, if it is not on PATH
-    conf: str | None = None  # slurm.conf, if Slurm's commands do not find it by themselves
-    list_every_s: Annotated[float, Meta(ge=1, le=60)] = 30.0  # between calls of `squeue`, while nothing changes
+    conf: str | None = None  # the path of slurm.conf, if Slurm's commands do not find it by themselves
+    list_every_s: Annotated[float, Meta(ge=1, le=60)] = 30.0  # the interval between calls of `squeue`
     slots_per_machine: Annotated[int, Meta(ge=1)] = 16
 
     def __post_init__(self) -> None:

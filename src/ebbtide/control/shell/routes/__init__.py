@@ -1,6 +1,7 @@
 """The leader's HTTP routes, which `ebbtide.protocol.api` and `ebbtide.protocol.data` describe.
 
 A route takes a `Call`. It returns either a response, or a value that `control.shell.http` sends as JSON.
+The first paragraph of its docstring is its entry in docs/api.md.
 """
 
 from collections.abc import Awaitable, Callable

@@ -25,6 +25,7 @@ _PATH_BYTES, _NAME_BYTES = 1024, 255
 
 
 async def put(call: Call) -> EditStatus:
+    """Sends the job `{files: [{name, data, mode}]}`, of up to 16 MiB in all, and answers with the edit's number."""
     key, files = call.key, (await call.body(NewEdit, _BODY_BYTES)).files
     _check(files)
     # A repeated request may have stored its large files again, under another name.
@@ -49,7 +50,7 @@ async def put(call: Call) -> EditStatus:
 
 
 async def write_chunk(call: Call) -> None:
-    """Stores one chunk of the large files of an edit that is yet to be sent."""
+    """Stores one chunk of a larger file, which an edit then names as `stored`."""
     job, chunk = await call.find(call.name), call.request.match_info["chunk"]
     if not _CHUNK.fullmatch(chunk):
         raise InvalidError(f"{chunk!r:.100} does not name a chunk of a stream")
@@ -60,6 +61,7 @@ async def write_chunk(call: Call) -> None:
 
 
 async def status(call: Call) -> EditStatus:
+    """Says whether the edit is `waiting`, `taken`, `missed` or `dropped`. Takes `wait`."""
     job, number = call.job, int(call.request.match_info["number"])
     if not 1 <= number <= len(job.record.edits):
         raise UnknownError(f"job {job.id} has no edit {number}")

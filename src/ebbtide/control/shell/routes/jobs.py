@@ -21,6 +21,7 @@ _NEXT_POLL_S = 2.0
 
 
 async def status(call: Call) -> api.JobStatus:
+    """Gives the job's status. `wait` holds the answer until the job ends."""
     job = call.job
     if call.wait_s:
         job.readers.followed_until = max(job.readers.followed_until, call.now + call.wait_s + _NEXT_POLL_S)
@@ -29,6 +30,7 @@ async def status(call: Call) -> api.JobStatus:
 
 
 async def logs(call: Call) -> api.Logs:
+    """Gives the newest part of the log. Pass `next` as `after` until `ended`. Takes `wait`."""
     job, after = call.job, int(call.number("after", 0))
 
     def log_ended() -> bool:
@@ -56,6 +58,7 @@ async def logs(call: Call) -> api.Logs:
 
 
 async def explain(call: Call) -> api.Explanation:
+    """Says why the job has its size."""
     job = call.job
     if not call.caller.may(Right.READ, job):
         return api.Explanation(outline := call.status(job), outline.reason, "", "", [])
@@ -64,20 +67,24 @@ async def explain(call: Call) -> api.Explanation:
 
 
 async def series(call: Call) -> api.Series:
+    """Gives its load, size, slack and saves over time."""
     job = call.job
     spec = job.spec if call.caller.may(Right.READ, job) else views.outline(job.spec)
     return api.Series(spec, call.core.setup.speed, (await _whole_log(call, job)).samples)
 
 
 async def resizes(call: Call) -> list[api.Resize]:
+    """Lists its resizes, with their pauses and reasons."""
     return (await _whole_log(call, call.job)).resizes
 
 
 async def tasks(call: Call) -> list[api.TaskView]:
+    """Lists its workers and coordinators."""
     return views.tasks(call.core, call.job)
 
 
 async def ranks(call: Call) -> api.Ranks:
+    """Gives each rank's CPU, memory and waits."""
     tasks, (at, table), found = call.job.tasks.by_number, call.job.tasks.rank_use, []
     for rank, (task, memory_bytes, cpu, busy, core_wait) in enumerate(struct.iter_unpack("<5f", table)):
         machine = tasks[int(task)].machine if task in tasks else ""
@@ -89,21 +96,25 @@ async def ranks(call: Call) -> api.Ranks:
 
 
 async def scale(call: Call) -> api.ScaleStatus:
+    """Pins the job at `{workers}`."""
     key, wait_s, body = call.key, call.wait_s, await call.body(api.Scale)
     await apply_to_job(call, lambda now: call.commands.scale(now, key, call.name, body.workers))
     return await _scale_status(call, key, wait_s)
 
 
 async def scale_status(call: Call) -> api.ScaleStatus:
+    """Says whether that request is `queued`, `granted` or `refused`. Takes `wait`."""
     return await _scale_status(call, api.scoped_key(call.caller.name, call.request.match_info["key"]), call.wait_s)
 
 
 async def limits(call: Call) -> api.JobStatus:
+    """Changes any of `spec.limits` but `workers` and `preemptible`."""
     key, change = call.key, await call.body(api.LimitsChange)
     return await _changed(call, lambda now: call.commands.change_limits(now, key, call.name, change))
 
 
 async def resume(call: Call) -> api.JobStatus:
+    """Queues a stopped job again, with any of `{max_time_s, max_cost, new_arithmetic, folders, unsaved}`."""
     key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
     awaited: Sequence[str] = ()
     with suppress(*RECORDED_REFUSALS):  # the command refuses too, and records that
@@ -112,6 +123,7 @@ async def resume(call: Call) -> api.JobStatus:
 
 
 async def cancel(call: Call) -> api.JobStatus:
+    """Saves the job and ends it."""
     try:
         job = await apply_to_job(call, lambda now: call.commands.cancel(now, call.key, call.name))
     except DeletedError as deleted:
@@ -121,14 +133,17 @@ async def cancel(call: Call) -> api.JobStatus:
 
 
 async def unpin(call: Call) -> api.JobStatus:
+    """Hands the job's size back to its policy."""
     return await _changed(call, lambda now: call.commands.unpin(now, call.key, call.name))
 
 
 async def suspend(call: Call) -> api.JobStatus:
+    """Saves the job and frees its workers."""
     return await _changed(call, lambda now: call.commands.suspend(now, call.key, call.name))
 
 
 async def share(call: Call) -> api.JobStatus:
+    """Sets `{user, allow}`, where `allow` is `read`, `steer`, `delete` or `null`."""
     key, asked = call.key, await call.body(api.Share)
 
     def carry_out(now: float) -> Job:
@@ -140,7 +155,7 @@ async def share(call: Call) -> api.JobStatus:
 
 
 async def delete(call: Call) -> api.Deletion:
-    """Reads only the job's catalogue entry, so that a job whose own objects are damaged can still be deleted."""
+    """Deletes an ended job, even a damaged one. `wait` holds the answer until its space is free."""
     key, wait_s, commands, retention = call.key, call.wait_s, call.commands, call.core.retention
     job = await call.resolve([call.name], lambda now, found: commands.delete(now, key, call.name, *found.values()))
     await call.leader.until(

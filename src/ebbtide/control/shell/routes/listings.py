@@ -26,7 +26,7 @@ _LARGEST_SHOWN = 10
 
 
 async def jobs(call: Call) -> list[api.JobSummary] | web.StreamResponse:
-    """With a `limit`, returns the newest jobs. Without one, streams the whole list a page at a time."""
+    """Lists jobs, oldest first. Takes `state`, `match`, `before`, and `limit` for only the newest (up to 2,000)."""
     query, core = call.request.query, call.core
     limit, before = _count(call, "limit"), query.get("before", "~")
     states = frozenset(query["state"].split(",")) if "state" in query else _STATES
@@ -70,6 +70,7 @@ async def jobs(call: Call) -> list[api.JobSummary] | web.StreamResponse:
 
 
 async def cost(call: Call) -> web.Response:
+    """Gives machine-minutes and money. Takes `since`, `until`, `period` (a multiple of 3600) and `by=owner`."""
     since, until, period_s = call.number("since", 0.0), call.number("until", math.inf), call.number("period", 0)
     core, finest_s = call.core, call.core.setup.tuning.cost_period_s
     if period_s % finest_s:
@@ -87,6 +88,7 @@ async def cost(call: Call) -> web.Response:
 
 
 async def storage(call: Call) -> api.StoreUse:
+    """Gives the store's use, and the `largest` ended jobs."""
     largest = _count(call, "largest")
     use = await store_use(call, _LARGEST_SHOWN if largest is None else largest)
     with refusing_store_errors():

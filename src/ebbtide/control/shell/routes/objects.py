@@ -44,6 +44,7 @@ _READABLE = re.compile(r"jobs/[^/]+/(state|constant|output|origin|files|written|
 
 
 async def checkpoint(call: Call) -> web.Response:
+    """Gives the newest checkpoint's manifest. Takes `back`, and `trees=1` for the listings of files."""
     job, back = call.job, int(call.number("back", 0))
     state, kept, with_trees = job.record.state, dict(job.record.kept_output), call.number("trees", 0)
     refs = job.work.readable if with_trees else job.work.restorable
@@ -63,6 +64,7 @@ async def checkpoint(call: Call) -> web.Response:
 
 
 async def hold(call: Call) -> None:
+    """Keeps the checkpoint of `iteration` for 15 s more, while you read it."""
     await hold_checkpoint(call, await call.find(call.name), int(call.number("iteration", 0)))
 
 
@@ -71,6 +73,7 @@ async def hold_checkpoint(call: Call, job: Job, iteration: int) -> None:
 
 
 async def files(call: Call) -> web.Response:
+    """Lists the files that the job wrote."""
     job, refs, blobs = call.job.full_id, call.job.work.readable, call.leader.resources.blobs
 
     has_stopped_early = call.job.record.state in ("suspended", "failed", "cancelled")
@@ -96,6 +99,7 @@ async def files(call: Call) -> web.Response:
 
 
 async def add_input(call: Call) -> None:
+    """Adds `{offset, data}`, up to 1 MiB, to a program's standard input. Empty data ends the input."""
     key, piece, blobs = call.key, await call.body(InputPiece, 2 * INPUT_PIECE_BYTES), call.leader.resources.blobs
     if piece.offset < 0 or (piece.cut and piece.data):
         raise InvalidError("an offset is 0 or more, and a cut has no data")
@@ -115,6 +119,7 @@ async def add_input(call: Call) -> None:
 
 
 async def printed(call: Call) -> SavedPrintouts:
+    """Says where the ranks' output is stored. Takes `unsaved=1`."""
     job, refs, blobs = call.job.full_id, call.job.work.readable, call.leader.resources.blobs
     with_unsaved, folder = call.number("unsaved", 0), store_folder(call)
     copies = [copy.ref] if with_unsaved and (copy := call.job.record.copy) else []
@@ -139,6 +144,7 @@ async def printed(call: Call) -> SavedPrintouts:
 
 
 async def read_object(call: Call) -> web.StreamResponse:
+    """Gives up to 8 MiB of a stored object, by `offset` and `length`. Answers 410 if it is lost, or 424 if damaged."""
     key = checked_key(call.request.match_info["key"])
     offset, length = int(call.number("offset", 0)), int(call.number("length", -1))
     if not _READABLE.fullmatch(key):

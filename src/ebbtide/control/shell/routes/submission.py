@@ -39,7 +39,7 @@ _spare_buffers: list[mmap.mmap] = []  # reused, since fresh pages cost more than
 
 
 async def submit(call: Call) -> api.JobStatus:
-    """Stores the job's code and any starting state, and only then adds the job. A repeated key gives the same job."""
+    """Submits `{spec, code}`, with any of `after`, `from_job`, `files_from`, `upload` and `upload_of`."""
     id, submission = job_id(call.key), await call.body(api.Submission, _SUBMISSION_BYTES)
     if len(submission.code) > api.MAX_CODE_BYTES:
         raise TooLargeError(f"the code takes {len(submission.code)} bytes, over the limit of {api.MAX_CODE_BYTES}")
@@ -165,7 +165,7 @@ async def begin_upload(call: Call) -> Upload:
 
 
 async def write_object(call: Call) -> None:
-    """Stores one chunk of an upload."""
+    """Stores up to 8 MiB of an upload."""
     upload, name = call.request.match_info["upload"], call.request.match_info["name"]
     await store_chunk(call, checked_key(records.code_key(await _keep_open(call, upload), upload) + FILES_SUFFIX + name))
 
@@ -184,6 +184,7 @@ async def store_chunk(call: Call, key: str) -> None:
 
 
 async def abandon_upload(call: Call) -> None:
+    """Deletes an upload."""
     await call.leader.apply(lambda _: call.core.uploads.abandon(call.request.match_info["upload"], call.caller.name))
 
 

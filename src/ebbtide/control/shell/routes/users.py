@@ -12,22 +12,25 @@ _Command = Callable[[float], tuple[str, UserRecord]]
 
 
 async def listing(call: Call) -> list[api.User]:
-    """Those who see all jobs see all users. Anybody else sees themselves."""
+    """Lists the users. A plain user sees only themselves."""
     records = {api.OPERATOR_NAME: UserRecord("operator", CLUSTERS_OWN.serial), **call.core.users.records}
     return views.users(call.core, records if call.caller.sees_all else {call.caller.name: records[call.caller.name]})
 
 
 async def add(call: Call) -> api.Credential:
+    """Adds `{name, role, max_cores}`, and answers with a token."""
     key, new = call.key, await call.body(api.NewUser)
     return _credential(call, *await _apply(call, lambda now: call.commands.users.add_user(now, key, new)))
 
 
 async def change(call: Call) -> api.User:
+    """Changes `{role, max_cores}`."""
     key, user, asked = call.key, call.request.match_info["user"], await call.body(api.UserChange)
     return _user(call, *await _apply(call, lambda now: call.commands.users.change_user(now, key, user, asked)))
 
 
 async def renew(call: Call) -> api.Credential:
+    """Replaces the user's token."""
     key, user = call.key, call.request.match_info["user"]
     return _credential(
         call, *await _apply(call, lambda now: call.commands.users.replace_token(now, key, user, renew=True))
@@ -35,6 +38,7 @@ async def renew(call: Call) -> api.Credential:
 
 
 async def revoke(call: Call) -> api.User:
+    """Ends the user's token."""
     key, user = call.key, call.request.match_info["user"]
     return _user(call, *await _apply(call, lambda now: call.commands.users.replace_token(now, key, user, renew=False)))
 
