@@ -26,6 +26,7 @@ _Body = Callable[[Published], Iterable[Buffer]]
 
 async def result(call: Call) -> web.StreamResponse:
     """Gives a completed job's result and digest."""
+
     def body(published: Published) -> Iterator[Buffer]:
         value, manifest = published.result(), published.manifest
         yield f'{{"digest":"{manifest.digest}","iterations":{manifest.iteration},"value":"'.encode()
@@ -39,6 +40,7 @@ async def result(call: Call) -> web.StreamResponse:
 
 async def outputs(call: Call) -> web.StreamResponse:
     """Streams what the job has emitted and saved."""
+
     def body(published: Published) -> Iterator[Buffer]:
         if any(sum(one.length for one in batch.extents) > BATCH_BYTES for batch in published.batches()):
             raise TooLargeError("this job's output is too large for this route; use `ebbtide result --outputs`")
