@@ -63,8 +63,18 @@ since otherwise the bundle might show no single moment of the folder.
 Only the finished copy is recorded. We killed the controller during a copy of 600 MB. Its successor began again, the job's checksum was right, and three chunks stayed until the job's deletion.
 
 Under Slurm the two jobs share a folder, and the later write wins. Here the user may have fetched the mesh and mended it before submitting the solver. To prefer either version silently
-could give a wrong answer, so the job stops if the shipped file is later than the first job's, and is not the one which that job began with. An older one is a previous run's, or a sync of the first job half way, and yields.
-That compares two hosts' clocks, so an edit within their difference of the job's own write is missed. A sync of such a job never [adds lines to a file](runs-that-append-to-one-file.md), since the first job's sync may have brought the same lines.
+could give a wrong answer, so the job stops unless the shipped file has the contents with which the first job began, or those with which it ended. A listing keeps a digest of each changed name as it was shipped.
+
+| Rule | Of four edits in the tests, it missed | It also stops needlessly at |
+| --- | --- | --- |
+| The later time wins, as we first had it | three: one with the job's own time stamp, one an hour before it, and one under its old size and time. It compares two hosts' clocks, and even true clocks miss an edit made while the first job waits in the queue. | a file that was only touched |
+| Size and time must equal those of either version | two, by reading | a touched file, and a copy in another case's folder |
+| Contents must equal those of either version | none | a sync of the first job half way, or of an earlier link of the chain |
+| The same, and the client vouches for what its syncs wrote | not built: those notes are one user's, and a finished sync removes them | |
+
+The needless stop names the file, and one more fetch mends it. The digest costs one reading of each shipped file that the job changes. A placeholder has no contents, and an earlier release's listing has no digest, so there equal size and time still name a version.
+
+A sync of such a job never [adds lines to a file](runs-that-append-to-one-file.md), since the first job's sync may have brought the same lines.
 
 ## Batch arrays
 

@@ -168,15 +168,31 @@ def test_a_python_job_starts_from_a_programs_files(client, case):
     assert client.result(client.wait(job.id, PATIENCE_S).id) == 42
 
 
-def test_a_job_stops_if_the_user_has_changed_a_file_since_the_first_job_did(client, case):
+@pytest.mark.parametrize("skew_s", [5, 0, -3600])
+def test_a_job_stops_if_the_user_has_changed_a_file_since_the_first_job_did(client, case, skew_s):
     first = shell(client, "echo coarse > mesh")
     files_of(client, first, case)
     assert client.wait(shell(client, "cat mesh", files_from=first), PATIENCE_S).state == "completed"
-    write(case, {"mesh": "mended by hand"})
-    os.utime(case / "mesh", (time.time() + 5,) * 2)
+    written_ns = (case / "mesh").stat().st_mtime_ns
+    write(case, {"mesh": "mended\n"})
+    os.utime(case / "mesh", ns=(written_ns + skew_s * 10**9,) * 2)
     stopped = client.wait(shell(client, "cat mesh", files_from=first), PATIENCE_S)
     assert stopped.state == "failed"
     assert "has changed 'mesh', and so have you" in stopped.error
+
+
+def test_the_version_that_the_first_job_began_with_is_known_by_its_contents_and_not_by_its_time(client, case):
+    write(case, {"deck": "old\n"})
+    shipped_ns = (case / "deck").stat().st_mtime_ns
+    first = shell(client, "echo job > deck")
+    os.utime(case / "deck", (time.time() + 3600,) * 2)
+    touched = shell(client, "grep job deck", files_from=first)
+    write(case, {"deck": "new\n"})
+    os.utime(case / "deck", ns=(shipped_ns,) * 2)
+    edited = [shell(client, "cat deck", files_from=job) for job in (first, touched)]
+    assert client.wait(touched, PATIENCE_S).state == "completed"
+    for job in edited:
+        assert "has changed 'deck', and so have you" in client.wait(job, PATIENCE_S).error
 
 
 def test_a_chain_goes_on_after_its_first_job_is_resumed_and_a_suspended_job_keeps_the_files(client, case, tmp_path):

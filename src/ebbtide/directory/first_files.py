@@ -1,7 +1,8 @@
 """Lays what another job has made, changed and removed over the shipped files of a job that has `--files-from`.
 
 The result is the listing from which the job's first tree is built, so those files count as the job's own work. The two
-jobs were shipped at different times. Where the user has changed a name since, the job stops and does not choose.
+jobs were shipped at different times. So the other job's version replaces only the one that it began with, or its own.
+At any third version the job stops and does not choose. Files' times come from several hosts' clocks, and order nothing.
 """
 
 import os
@@ -11,7 +12,7 @@ from msgspec import structs
 
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.directory.merging import entries_of
-from ebbtide.directory.saving import as_shipped
+from ebbtide.directory.saving import as_shipped, digest_of, shipped_digest
 from ebbtide.directory.shipped import Shipped
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.trees import Entry, SavedTree
@@ -23,9 +24,10 @@ def first_entries(reader: ChunkReader, tree: SavedTree, start: str, shipped: Shi
         ours = as_shipped(shipped, entry.path)
         if (top + b"/").startswith(entry.path + b"/") or not (entry.mode or (ours and is_same_folder)):
             continue
-        if ours and not stat.S_ISDIR(ours[0]) and ours[1:] != entry.shipped[1:] and _is_later(ours[2], entry):
+        digest = shipped_digest(shipped, entry.path)
+        if ours and not stat.S_ISDIR(ours[0]) and not _is_known_to(entry, ours, digest):
             raise _conflict(entry.path, top)
-        entries[entry.path] = structs.replace(entry, shipped=ours, origin=b"", is_appended=False)
+        entries[entry.path] = structs.replace(entry, shipped=ours, shipped_digest=digest, origin=b"", is_appended=False)
     # A folder stays, or is made, if anything is to be in it. It takes the time of that, so each attempt builds alike.
     present = [path for path in shipped.paths if path not in entries] + [
         one.path for one in entries.values() if one.mode
@@ -48,9 +50,11 @@ def first_entries(reader: ChunkReader, tree: SavedTree, start: str, shipped: Shi
     ]
 
 
-def _is_later(shipped_ns: int, entry: Entry) -> bool:
-    """A removal has no time, so it may have come first."""
-    return not entry.mode or shipped_ns > entry.modified_ns
+def _is_known_to(entry: Entry, ours: tuple[int, ...], digest: bytes) -> bool:
+    """Whether the other job began or ended with our version. Where no contents are known, its size and time name it."""
+    is_last = digest == digest_of(entry) if digest else ours[1:] == (entry.size, entry.modified_ns)
+    is_first = digest == entry.shipped_digest if digest and entry.shipped_digest else ours[1:] == entry.shipped[1:]
+    return is_first or is_last
 
 
 def _is_folder(shipped: Shipped, path: bytes) -> bool:
@@ -60,6 +64,7 @@ def _is_folder(shipped: Shipped, path: bytes) -> bool:
 def _conflict(path: bytes, top: bytes) -> CannotKeepFiles:
     name = os.fsdecode(os.path.relpath(b"/" + path, b"/" + top))
     return CannotKeepFiles(
-        f"the job of --files-from has changed {name!r}, and so have you. To use that job's version, move yours away "
-        "and submit again. To use yours, fetch that job's files, restore yours, and submit without --files-from"
+        f"the job of --files-from has changed {name!r}, and so have you: it neither began nor ended with your version. "
+        "To use that job's version, fetch its files or move yours away, and submit again. "
+        "To use yours, fetch that job's files, restore yours, and submit without --files-from"
     )
