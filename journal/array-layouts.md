@@ -48,3 +48,44 @@ Of these, only the strided face pays for an extra message. The others pay for th
 ## Left different from mpi4py
 
 `allreduce` of tuples, lists and booleans, and the rule that a NaN wins a minimum or maximum. docs/porting.md lists them.
+
+## As built for 0.6.0: the calls
+
+Calls in lower case take [any value](../docs/jobs.md#values-and-variables). Calls with a capital take bare NumPy arrays, with no datatype or count,
+and fill the caller's array. Use those for large data.
+
+| kind | values | arrays |
+| --- | --- | --- |
+| send | `send(obj, dest, tag=0)` | `Send(buf, dest, tag=0)` |
+| receive | `recv(source=, tag=0)` | `Recv(buf, source, tag=0)` |
+| both | `sendrecv(obj, dest, sendtag=0, source=, recvtag=0)` | `Sendrecv(sendbuf, dest, sendtag=0, recvbuf=, source=, recvtag=0)` |
+| non-blocking | | `Isend`, `Irecv`, `request.Wait()`, `ebbtide.Request.Waitall(requests)` |
+| reduce | `allreduce(value, op="sum")` | `Allreduce(sendbuf, recvbuf, op="sum")` |
+| broadcast | `bcast(obj, root=0)` | `Bcast(buf, root=0)` |
+| gather, scatter | `gather(value, root=0)`, `allgather(value)`, `scatter(items, root=0)` | |
+| all to all | `alltoall(items)` | `Alltoall(sendbuf, recvbuf)` |
+| other | `Split(color, key=0)`, `Barrier()` | |
+
+These rules differ from MPI's:
+
+- **A send never waits for its receive to be called,** so no order of sends can deadlock.
+- **A message is received in the step that sent it,** and every `Irecv` is waited for in that step.
+- **A receive names its source and its tag,** which is under 2²⁶. There is no `ANY_SOURCE`, `ANY_TAG`, `Test`, `Waitany` or
+  probing, because the answer would depend on timing. Nor are there one-sided calls.
+- **Both ends use the same dtype,** down to byte order and fields.
+- **A communicator from `Split` lasts for one step,** which may make 2,000. The color `None` or `MPI.UNDEFINED` gives `None`.
+- **An array need not be contiguous.** Pass one array as both `sendbuf` and `recvbuf` in place of `IN_PLACE`.
+- **`allreduce` combines tuples, lists and dicts item by item.** A sum of booleans counts them, and a NaN wins `"min"` and `"max"`.
+  A Python float counts as a float64 beside a float32, and integers that another block's dtype would round fail the job.
+- **A sum's rounding depends only on the number of blocks.** It may differ from MPI's in its last digits.
+
+An array in Fortran order pairs with:
+
+| at the other end | outcome |
+| --- | --- |
+| Fortran order, or a flat receiving array | Memory is copied, as in MPI. `Alltoall` then cuts along the last axis. In a collective, every block must use such arrays. |
+| a non-contiguous array of the same shape | `[i, j]` arrives at `[i, j]`. |
+| anything else | The job fails, where MPI would scramble the elements. Pass the array's `.T` to copy memory. |
+
+The array of an `Irecv` changes only in its `Wait`, and `Isend` sends its array as it is at the call.
+Two receives at once into the same cells fail the job. Where they overlap in part, the later `Wait` wins.

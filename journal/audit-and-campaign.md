@@ -288,3 +288,28 @@ why machines were refused. Both were mended at 55af494, where the documented way
 The campaign runs on one host. It cannot cut a controller off from some parties and not from others; pausing two etcd
 members stands in for losing the store. Killing a process does not drop its unsynced writes. It damages no stored object, and
 strikes a store member only about 40 times in 1,000 faults.
+
+## As built for 0.6.0: the audit
+
+With `history` set in the cluster file, every process writes down what it sees. Once the jobs have ended, copy all hosts' files into
+one folder, compressed or not, and run:
+
+```sh
+ebbtide audit DIR            # a table of the checks; --json for scripts
+```
+
+It checks the history against [the six promises](../docs/architecture.md#the-promises), and shares no code with what it judges. It exits
+with 0 if every check holds, 1 if one is broken or evidence is missing, and 2 if there is no history. `replay` always runs it.
+
+- Histories are not synced to disk, so keep them on a disk that your power cuts spare. While that disk is full, each process
+  buffers 16 MiB of events, and the audit reports any gap.
+- The hosts' clocks may differ by 0.25 s.
+- Floating ranks are judged by their processor clocks: in any 5 s, those of one machine may use no more than its cores.
+- EC2 and Slurm keep no history, so there use `--skip no-leak`.
+- It accepts a fallback from a checkpoint that a job could not read, unless a fault injector ran and does not list that damage.
+- It accepts a fallback from a fast copy that an attempt reported as lost. If a fault injector ran, more of its holders must have been struck than it could spare,
+  or a pause or a cut must have come since it was made. Otherwise every attempt must begin from the newest.
+- A job may start again from `setup` once over an earlier release's checkpoint, and once over a file that its ranks wrote in parts.
+  Every check holds before and after that.
+- It believes each process about itself. Only the digests show that the bytes were right. A program has one only at its end, which is not
+  compared if the program failed. That of a job with an empty `state` shows nothing, so only the results that clients fetched are compared.

@@ -162,7 +162,7 @@ build has nothing in its place; it used to be dropped from its list. A single dr
 ## What is left
 
 - State inside a package from an index, which only `check` finds.
-- The rarer gaps that [the manual](../docs/jobs.md#variables) lists, such as attributes set on a library's module.
+- The rarer gaps that [the manual](../docs/jobs.md#values-and-variables) lists, such as attributes set on a library's module.
 - Heap memory that a handle comes to point to after the build is seen only through the changed pointer, which stops the job.
 - At the start and after a crash, a worker's blocks are built one after another.
 - The source did not shrink. The detector and its helpers were 3,100 lines, and closing the prototype's gaps took more than that.

@@ -117,3 +117,43 @@ A look now and then would have been simpler than the tracer, but loses to a prog
 
 **Pooling stays.** `burner`, with three ranks a core, took 0.96 of `mpiexec`'s time pinned, 0.86 pooled and, in another run, 0.82 floating. Sharing does the work as well, but a job of fixed size does not share.
 **Roaming goes.** It took twice as long as pinning at two blocks a core, and gained only from six, which the manual advises against for such jobs.
+
+## As built for 0.6.0: sharing cores
+
+A machine's workers agree on its cores through a table in shared memory (`launcher/cores`). The [policy](../docs/scaling.md) decides whether a job shares.
+
+| a job that | gets |
+| --- | --- |
+| keeps whole cores | One for each worker, or for each thread of a rank. Other jobs' ranks keep off. A worker's ranks are pinned there, unless it has several that compute for over 1 ms between waits: those run on any such core of their job. |
+| shares | Its ranks *float*: the kernel runs them on any core that is not kept whole, so a worker of three ranks can use three cores. A rank that waits [soon sleeps](../docs/architecture.md#moving-a-rank). |
+| is a replay, and shares | Turns on the cores, by least slack. Its sleeps stand for computing, and pass only during a turn. |
+
+A job's floating ranks on a machine, with their threads and children, are one [control group](../docs/machines.md#what-a-machine-needs). Its coordinator sends its slack with each iteration,
+and the agent weighs the groups once a second (`autoscale/priority.py`):
+
+- A job weighs as much as its workers there, however many ranks they have. So its serial phase goes first.
+- Each second of slack beyond the neediest job's halves its weight. Where all have minutes of slack, each 28% more does. A job with spare ranks counts as having 15 s more, since it can catch up.
+- Below a quarter, it runs in the time that the others leave, and gets about 1% of a full machine. Waiting lowers its slack, even within an iteration.
+- A job with no slack left always keeps a quarter, so one that stays late cannot starve it.
+
+Agents and workers stay outside these groups. Waiting for a core counts neither as work nor as a stall.
+
+An agent reports its machine's **idle time**: what a sharing job could have had, and nobody took. Polling counts as idle, unless the rank had to queue.
+Whole cores and a replay's sleeps never do. Even a full machine shows 2 to 8%, since the kernel does not always fetch a queued rank to an idle CPU.
+
+A machine with no CPUs of its own, such as part of a shared host, puts each core on one of the host's CPUs, and moves it when other programs crowd that.
+A rank that binds itself stays on its worker's cores. Only with `--threads` can it bind a thread to some of them.
+
+The [journal](../journal) gives the reasons for these designs, and the options that lost.
+
+## As built for 0.6.0: control groups
+
+An agent [weighs the jobs that share its cores](../docs/scaling.md#how-adaptive-decides) through groups named `ebbtide-*`, beneath the control group in which it was started.
+So the limits and accounts of a Slurm job, a container or a systemd unit still cover every rank. The groups go when their jobs and their agent end.
+
+| | |
+| --- | --- |
+| It needs | Write access to that group, with the `cpu` controller: root, or `Delegate=cpu`, which Ebbtide's units and EC2 machines have. Running a job in idle time needs Linux 5.15. |
+| Under cgroup v2 | The groups are threaded, so the agent's group can have no other children with processes meanwhile. This follows the kernel's documentation, and has been run only under v1. |
+| Without them | The kernel shares cores evenly among ranks, so a job with few ranks or little slack waits longer, and the pool needs more machines. `ebbtide join` says so. |
+| To turn them off | Set `EBBTIDE_NO_CONTROL_GROUPS=1` for `ebbtide up` or `join`, or in Slurm jobs' environment. Do so if some tool finds processes by their exact group. |

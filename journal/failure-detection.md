@@ -90,3 +90,49 @@ The excess was the restore from S3: 2.2 s in the term that we traced. Every work
 and loads no system certificates, which leaves 41 ms. That is the TLS library gathering CPU jitter for its seed. We found
 no way to do it once before the fork, since the first request also starts the threads. The two replays differ in their
 jobs and in the host's load too, so they do not show how much of the gain is this change. `silence_s` stays at 5.
+
+## As built for 0.6.0: crashes and stalls
+
+Recovery is always the same: the controller records a new attempt, and agents start fresh processes from the newest recorded checkpoint or fast copy.
+A link is accepted only within one attempt, and an old attempt's checkpoints and copies are never recorded, so its leftovers can do no harm.
+Only the search that a stop has left to the resume records one, before any new process starts.
+
+| event | noticed by | outcome |
+| --- | --- | --- |
+| A member dies, or a link between members breaks | its agent, and its peers | A new attempt. |
+| A rank gets a signal from outside, even one that it catches, or cannot be restored | its worker | A new attempt. |
+| A link between ranks breaks | either rank's worker | A new attempt, unless a rank's abort explains it within 2 s. |
+| A machine misses heartbeats for 5 s | the controller | A new attempt, without that machine. |
+| A block spends `stall_s` in one hook, or a worker stays stopped | its agent | A new attempt. |
+| No iteration ends within `stall_s`, or no byte of a sent message arrives for 30 s | the coordinator | A new attempt. |
+| A block waits for the checkpoint store | its worker | Both stall clocks stand still. |
+| One machine's kernel does not answer another's for 30 s | either end of the link | A new attempt, without one of the two. |
+| A machine cannot start the job, or for 45 s cannot write an empty object to a store that takes the controller's | its agent | A new attempt, without that machine. |
+| Uploads time out, but an empty object gets through | the worker | The worker keeps trying, and `status` says that saving is delayed. Meanwhile no machine is blamed for the store. |
+| A machine gets notice of preemption | its agent, which tells the controller and the coordinators | The job moves, or else saves (`runtime/coordinator/notices.py`). |
+| A worker's folders have been removed | the worker | A new attempt. |
+| The leader hears few of its machines for 30 s | the leader | It resigns once, in case a standby hears them. |
+| A rank is about to change a file that its job does not own | its worker | The job fails before the change, keeps its saved work, and names the command that continues it. |
+| Every block waits, and no message is in flight | the coordinator | The job fails, naming who waits for whom. |
+| The leader dies or is paused | a standby | It accepts links and reads the records while the lease runs out, and then leads. Every write is conditional on leading, and agents and coordinators ignore older leaders. |
+| A machine has not dialled a new leader in 3 s, and the cloud does not list it | the leader | A new attempt, without that machine. |
+| With 200 machines or more, reports wait for over a second, or the leader is new | the leader | For 5 s, recoveries and drains go first: policies and other passes run only every 10 s. |
+| A bug raises an error in the controller | the controller | It undoes the change to that one job, or else gives up the lead and starts again from the records. |
+| The controller itself was paused or cut off | the controller | It declares nobody dead for silence that it could not have heard. |
+
+## As built for 0.6.0: when a job fails
+
+| cause | outcome |
+| --- | --- |
+| An exception, mismatched calls or a deadlock | The job fails at once with a `JobError`. It names the block and the iteration, or who waits for whom. |
+| Its code crashes, exits, runs out of memory, or spends `stall_s` in one hook | It rolls back. It fails after `tuning.max_rollbacks` (10) in a row without progress, or after three that took 5 minutes. The error names the block, the iteration and, unless memory ran out, the Python stack. |
+| A kill from an unknown source | The same, after five times as many. |
+| Lost machines or links | It rolls back. It fails only if no machine can start it, as below, or after 40 attempts without progress that stall or break though no machine is lost. |
+
+After repeated rollbacks a job checkpoints sooner, so that it advances between faults. From the sixth it also waits before
+restarting, for up to 60 s. If machines say that they cannot start it, `status` gives the cause, such as a limit on
+open files. From the fourth in a row it waits 2 s, holding no machine, and then twice as long each time. It fails at the twelfth.
+
+If its ranks cannot be restored, as when a file that they had open has changed, `status` gives the cause, and the job tries other machines. After three tries it turns from its
+fast copy to its checkpoint, and after three more, over a minute, to its older checkpoint. It fails at the sixth try of a checkpoint, and a resume begins with the newest again.
+A failed job [keeps its work](../docs/managing.md#saved-work).

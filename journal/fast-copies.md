@@ -124,3 +124,40 @@ a reader and the last holder. With the thresholds lowered by hand, the corpus's 
 - Copies are not paced, so on a slow link a job's messages share it with them for up to a third of the time.
 - A job's end still goes to the store. 400 ends an hour at full size need all that three Garage nodes can take.
 - `simulate` knows nothing of copies.
+
+## As built for 0.6.0: fast copies
+
+The store takes every byte of every checkpoint, so it cannot take a large fleet's often. A job therefore makes *fast copies* if it has 64 MiB of state
+for each worker of its fixed size, or once a save or the wait for a turn shows that the store would take its checkpoints less often than every 25 s. Other jobs pay nothing for them.
+
+A fast copy is a checkpoint whose ranks go to **keepers**, in agents' memory. A keeper knows pages by their hashes, so only new ones
+are sent or take room. The copy's output, changed files and manifest go to the store, and the controller then records it. `status` shows it as `copied`.
+Only the log shows anything of it until a checkpoint follows.
+
+| the job's machines | each rank goes | a copy outlasts | and a wave that takes a third of all machines |
+| --- | --- | --- | --- |
+| 1 | whole to its own machine, and to any other of the pool. A pool of one machine has no copies. | any one machine | 89% of the time |
+| 2 to 8 | whole to its own machine, and to that machine's partner | any one machine | 89% on 2, 74% on 3, 62% on 8 |
+| 9 or more | in Reed-Solomon shards to a group of up to 20 (`copies/code.py`) | any three eighths of each group | 86% on 9, 74% on 16, 66% on 40 |
+
+Such a job saves by making a copy the first step of a save. If a job needs copies and gets none, `status` says why: no second machine, or a keeper's refusal.
+
+| interval | rule | with 256 MiB a worker |
+| --- | --- | --- |
+| between copies | Young's interval, from a copy's processor time and the job's rollbacks so far, but no more than 25 s with the copy's own time. It is longer if copies would take over 2% of a core (3% if coded), or a third of the time. | about 25 s |
+| between saves | Young's interval, from a save's processor time and how often the job has lost its copy, taken as once a day until it has. The bounds [above](../docs/architecture.md#checkpoints) hold too. | 3 minutes or more |
+| between saves, once no copy has been recorded for 2.5 intervals | As for a job without copies. That happens with no controller, or no room. | 100 s or more |
+
+A new attempt gives whole ranks to workers on machines that hold them, so only those of a lost machine cross the network. Coded ranks all do. A keeper that lacks its part,
+spoils the rank's checksum or is silent for 4 s is passed over. If too few are left, the next attempt begins from the saved checkpoint.
+
+One copy takes twice the state, or about 1.7 times if coded, and there are two until the newer is recorded. A machine's keepers take at most 60% of its memory, which the kernel may take back
+if it runs short. Beyond an eighth, keepers and workers give back what they do not need between copies. Where fresh pages are slow, as in a VM that lends them to its host, they do so only in a shortage (`copies/room.py`).
+
+A holder is released at once if the copy could then still lose a machine. Otherwise the copy is replaced as soon as the holder is drained or marked for release, or else saved if no two machines are left. The release waits for that, for
+45 s or one more billed minute at most.
+
+Copies go when their job stops. So when a job fails, may be given up, or crashes while it is being suspended, the workers that are left first save the newest copy, for 3 minutes at most (`runtime/coordinator/rescue.py`). An attempt that is made only to save a copy has an hour.
+A job that is to be suspended and has no coordinator takes one more attempt, which restores the copy and saves it.
+If a job waits for machines while a holder is about to go, or is itself to be cancelled or stopped, an attempt on that holder only saves the copy. It runs no rank, and so needs no free slot. A job that is not stopping gives it up once its machines come.
+**After any other stop without a save, a job resumes from its saved iteration.**

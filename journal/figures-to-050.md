@@ -31,7 +31,7 @@ Their computing was 11% slower on full machines, and **their baselines rose with
 
 Real compute, 0.3.0. Whole runs of 8 workers at fixed size, with checkpoints on, against MPICH with one rank a core. Figures are
 medians of five 8-core VMs, whose speed wanders by 20%. The targets are 1.05 (1.00 for stencils in eight blocks), and a
-[baseline](../docs/scaling.md#a-jobs-time-and-its-baseline) within 3% of MPI's time.
+[baseline](../docs/scaling.md#the-deadline) within 3% of MPI's time.
 
 ```sh
 python -m benchmarks.solvers --seconds 135
@@ -51,7 +51,7 @@ Small blocks suit the cache, but each NumPy call does less work. 0.4.0 takes up 
 
 ## Simulated bills
 
-Simulated, 0.4.0, under `adaptive`. No job was late. [Simulating](../docs/simulating.md#the-report) defines the dedicated and oracle bills.
+Simulated, 0.4.0, under `adaptive`. No job was late. [Simulating](../docs/simulating.md#simulating) defines the dedicated and oracle bills.
 The last four columns split the saving, in percent of the dedicated bill. They, and `swings`, predate small changes to the policy.
 
 ```sh

@@ -22,3 +22,17 @@ that were shown as saved and would never run again. Now the manifest lists the f
   since is not fetched beside its successor. A block that cannot have its version [misses it](bugs/shared-hdf5-reads-zeros-after-move.md).
 - **Files are put in place after the rebuild.** Before it, a constructor's `os.mkdir` or `open(..., "x")` would fail. h5py, SQLite and
   `zipfile` are [made to notice](bugs/hdf5-from-once-loses-datasets.md). A block with an unknown writer that keeps state is built once more.
+
+## As built for 0.6.0: files
+
+Submitting ships the job's whole folder. Each attempt builds the job's directory from those files and a checkpoint: one directory in the cluster's shared
+folder, or one for each rank with `--folders each`. The tracer stops a rank before each change to a file, and three rules follow from that:
+
+| rule | enforced in |
+| --- | --- |
+| What a change in the directory would destroy goes first into an undo journal, so a save reads the files as of its boundary while the ranks run on. | `directory/rank_files.py`, `directory/journal.py` |
+| A job changes only [what it owns](../docs/files.md#where-a-job-may-write). Any other change stops it beforehand. | `snapshot/fence.py` |
+| The user's own paths lead to the job's copy, and a file that was not shipped stops the job that needs it. | `snapshot/stand_in.py`, `snapshot/withheld.py` |
+
+Files enter a running job only as [edits](../docs/files.md#steering-a-running-job), which are stored, applied at a boundary and applied again after a rollback (`directory/edits.py`).
+They leave it only through checkpoints, which the client [syncs](../docs/files.md#what-comes-back) to the user's folder (`client/sync`).

@@ -130,3 +130,35 @@ slowed since the job came to it, by more than that and 10% together. This has be
 
 A time for the whole job says nothing of how much is done. Giving its slack at the start would spend it before the job's end was in sight, so it only caps the estimate, and
 replaces it at completion. With a number of iterations it is a pace, which the policy can follow.
+
+## As built for 0.6.0: a job's time, and its baseline
+
+A job's **time** (`time_s`) runs from its first workers until its result is stored. Loading, rollbacks and outages count.
+The wait for its first machines and any suspension do not.
+
+Its **baseline** (`shadow_s`) estimates its fixed-size time: what the same code would have taken under `mpiexec`.
+
+Each rank keeps a logical clock, which advances only by the job's own time, and each message carries its sender's reading. Ranks that would
+share a core at fixed size take turns on one clock. So the latest reading is the baseline, wherever the ranks run and however long they wait for cores.
+Where such ranks are on different machines, each phase counts for its slowest fixed-size core, plus the waits that the clock shows.
+
+| in the baseline | not in it |
+| --- | --- |
+| The solver's own start and end, such as imports, `setup` and `result` | Starting workers, and storing the result |
+| Its computing, with its threads' and child processes' | Checkpoints, moves, tracing and polling |
+| Its own sleeps, and its waits for files | Waits for a core, and a machine that stands still |
+| Waits that its messages cause, with 15 µs and 10 Gbit/s between machines | Encryption, and messages that cross machines only because the job is spread |
+| `mpiexec`'s wait for its slowest core, and up to 25% that a virtual machine's host steals | Slowing by neighbours that take the memory bus, for a job that streams through memory |
+| The mean speed of its workers' machines | A machine that suddenly becomes 1.5 times slower, or is that much slower than its others |
+
+Workers find those speeds by timing a small fixed computation, the *probe*, one to ten times a second. A job with one rank a core that is larger than
+a machine is held to its slowest machine, as under `mpiexec`.
+
+The baseline takes the ranks' computing as it is. So it is too high if spare ranks add work, as more ghost cells do, or if ranks that wait every few milliseconds
+share cores. A job's slack leaves out a **doubt** for that and for the probe's error: about 2% for a job that shares cores, and more if it waits often or its machines differ.
+[Performance](../docs/performance.md#the-estimate-of-the-fixed-size-time) has the measured errors.
+
+A job is **late** once its time exceeds its stretch times its baseline. `list`, `status`, the live page and the metrics say so,
+with the cause. They say "will be late" if that would happen within five minutes and the job cannot grow, or "out of slack"
+if its slack is already negative. A late job stays so when it fails, or is cancelled or suspended. A job that has taken
+under a minute gets no verdict, on its lateness or on its saving.

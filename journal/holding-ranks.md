@@ -71,3 +71,28 @@ a Python job took 39 kills and 75 pauses of workers, ranks and coordinators, eac
 They made 72 resizes and 36 rollbacks, gave the right files, output and digests, and passed the audit. Cuts were tried only in the simulation.
 
 **Left open.** The controller does not know that a job cannot move. It asks again at most once a minute, and may start a machine for that.
+
+## As built for 0.6.0: holding ranks
+
+A worker (`runtime/worker/core.py: Worker`) reaches its ranks only through `launcher/interface.py: Ranks`. A rank's snapshot may be
+refused, and a `Go` is never taken back. So each wave of moves and each checkpoint begins with a hold (`runtime/coordinator/holds.py`):
+
+| step | the coordinator sends | each worker | and answers |
+| --- | --- | --- | --- |
+| 1 | `OpenPlacement`, in place of the next `Go` | opens listeners, while its ranks finish the iteration | `PlacementOpen` |
+| 2 | `Hold`, once all are at the boundary | drains its ranks' links, and freezes the ranks | `Still` |
+| 3 | `AllStill` | captures the ranks that are to move or be saved | `Held`, with any refusal |
+| 4 | `SaveStates`, or `Go` with the new epoch | copies or sends their memory | `Part` or `Cleared`, later |
+| 5 | `Attach` | lets its ranks run on, with new links and keys | |
+
+[Edits](../docs/files.md#steering-a-running-job) that are due are taken between steps 2 and 3 of any hold, or in a hold of their own (`runtime/coordinator/edits.py`).
+
+After a refusal, a drain of over 20 s or a capture of over 2 minutes, the coordinator sends a plain `Go` and `Attach`. The job runs on as it was, and a
+later boundary tries again. A resize is declined after 10 s of refusals. Ranks that share files, and those of a new attempt, attach only
+once all are restored.
+
+A program's ranks run on through its rounds, which the coordinator ends once a second. If no rank has computed, sent or printed in
+one, the next stays open, so a hung program is treated like a hung step. It still ends for a resize, a stop, or a save of the work before it. The performance model sees a program's work in equal units
+(`runtime/coordinator/meter.py`). Exchanges among all ranks, such as PMI's barrier, go through the coordinator
+(`runtime/coordinator/fences.py`). A program ends with one checkpoint, of its files, output and exit status. Unless that is 0, the job keeps its earlier two as well.
+A cancellation or a limit ends any job that cannot be saved in the same way, by killing its ranks.

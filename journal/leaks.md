@@ -115,3 +115,38 @@ machines, as one with short iterations always did.
 of 400. The go-between that forks a seat bears its template's name and exits just after the seat is reported, and the test took
 it for a second template. It now demands exactly one template and one base among the agent's own children, and passed 1,000
 runs of 1,000.
+
+## As built for 0.6.0: how machines end
+
+A machine stops being billed within 2 minutes of becoming useless, even with no controller.
+
+| A machine that | is ended by | after |
+| --- | --- | --- |
+| is released | the leader; or itself, if the cloud's call fails | 0 to 10 s |
+| never came up | the reaper, unless the leader is sooner | the longest `boot_s` (at least 90 s) and 15 to 18 s |
+| has not come up, with no leader for 100 s | the reaper | 105 to 108 s from its launch |
+| is frozen, by the cloud's report | the reaper | 100 to 107 s; on Slurm, up to `list_every_s` sooner; on EC2, 30 to 37 s from the report |
+| came up, and hears from no leader | itself | 100 s from its launch |
+| hears from no leader, and serves no job that makes progress | itself | 90 s |
+| is in that state, and its agent hangs | its watchdog | 102 s |
+| is empty, while the leader cannot reach the cloud | itself, on the leader's word | 15 to 90 s |
+
+With no controller, a job that seems to hang loses its machines, and later resumes from its newest checkpoint. That takes at least 110 s,
+and one of these:
+
+- The iteration has lasted three times as long as the last.
+- No rank has finished a step or a call for three times as long as ever before.
+- It has not used the processor either. If it has come through such a sleep of over 90 s before, it gets three times that.
+
+A job that is storing its end counts as making progress for 5 minutes.
+
+If the reaper's process is killed, a copy of it goes on until the service is started again.
+
+These cases take longer, if no controller runs:
+
+- A job whose steps take over 40 s and that hangs in a busy loop, or one that sleeps for over 90 s in its steps and hangs. Its `stall_s` still holds.
+- A machine that never came up, if the reaper's host is lost too.
+- A machine that freezes on EC2, where its watchdog freezes with it. The reaper ends it 30 s after EC2's status check has noticed.
+
+Several long faults at once, with the controller cut off from the cloud,
+[can also keep a machine on](leaks.md#what-still-fails-with-faults-added).

@@ -78,3 +78,37 @@ A message between workers gained a field while the handshake still said version 
 | Raise the version, and tie it to the messages' shape in a test. | Built. All seven were right. An upgrade now needs a full stop; a `restart` alone cost about 105 s without saves, and a rollback. |
 
 The test does not notice a message that is dropped from the union of peers' messages.
+
+## As built for 0.6.0: credentials
+
+A cluster has one master key, in `authority.json`. Every other secret and certificate is derived from it by name, so any
+controller recognises what another has issued. The replicated stores have a certificate authority of their own, whose key is in `services/stores-authority.json`.
+
+| Holder | Its own credential lets it |
+| --- | --- |
+| A controller, which holds the master key | do everything. |
+| The operator, with `client.json` | do all that the API offers. |
+| A user, with a token of their own | do what [their role](../docs/security.md#users) allows, until it is revoked. The records hold no token. |
+| The machines of one launch | report for those machines, and receive the credentials of jobs placed on them, or whose fast copies they keep. |
+| A job's workers and coordinators | connect to each other, report for that job, use its fast copies, and use the checkpoint store. |
+| A job's ranks | connect to each other, until the next move or checkpoint. |
+| A host, with `join.json` or the simulated cloud's token | run the machines that it is given, and so receive jobs and their credentials. It cannot launch or end a machine, and is sent no command line. |
+
+Keep the cluster's directory private. Credentials do not expire, and certificates last 20 years. To replace any but a user's, start a
+cluster in a new directory.
+
+## As built for 0.6.0: the handshake
+
+A connection whose two ends have the same IP address is not encrypted. Any other uses TLS 1.3, and the caller checks the
+listener's name against the cluster's authority. A tunnel or proxy that makes the two ends disagree is refused.
+
+Both ends then prove, by HMAC over fresh nonces, that they know the caller's secret. A proof names its listener, so it cannot
+be replayed elsewhere. Until then a peer may send 1 KiB messages, for 60 s at most, and a listener drops its oldest unfinished
+handshake when it has too many.
+
+Between hosts, a link between a job's workers or coordinators then leaves TLS for Ebbtide's own record layer, which takes less processor
+time. Bulk channels and the controller's links keep TLS.
+
+- Records are numbered, and encrypted with AES-256-GCM. The link ends at the first that is changed, repeated or out of order.
+- Each direction has its own key, derived from the secret and from nonces that travelled inside TLS. It is replaced after 32 GiB.
+- The end of a link is not authenticated. A job takes any closed link for a lost peer, and never for the end of its data.

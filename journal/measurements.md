@@ -40,7 +40,7 @@ Two of `adaptive`'s twelve hosts were about 1.5 times slower than the rest, and 
 Seven NumPy solvers are each written once, and run under Ebbtide and under MPICH with shared memory and the same `malloc`
 settings. Whole runs are timed from outside, at fixed size, with checkpoints on and every answer compared. MPI always has one
 rank a core. The targets are 1.05 times MPI's time, 1.00 for the stencils with eight blocks, and a
-[baseline estimate](../docs/scaling.md#a-jobs-time-and-its-baseline) within 3% of MPI's time. **Most rows miss at least one.**
+[baseline estimate](../docs/scaling.md#the-deadline) within 3% of MPI's time. **Most rows miss at least one.**
 
 **8 workers,** on rented 8-core AMD EPYC VMs with no spare core. Each solver ran once on each of five VMs, with `--seconds 135`,
 which gave MPI runs of 68 to 156 s. Figures are medians and ranges. The hosts' speed wanders by 20% and more between runs.
@@ -159,7 +159,7 @@ By the longest iteration, in seconds, from one earlier run each:
     python benchmarks/yardstick.py workloads/heavy.json heavy.json
 
 At real speed, on some cores of a shared host, with checkpoints in a folder in memory. Every answer was right, and the
-yardstick found nothing broken. A [replay's pause](../docs/simulating.md#the-report) adds up only the iterations
+yardstick found nothing broken. A [replay's pause](../docs/simulating.md#simulating) adds up only the iterations
 that were slower than usual, so it counts noise too. The target is about 60 ms at p99.
 
 | commit | the host | every change of size, ms | every rebalance, ms | worst stretch | machine-minutes (108 dedicated) | |
@@ -576,7 +576,7 @@ Each campaign ran with default settings on eight cores of a busy host, on loopba
 
 The longest that a machine was leaked was 53 s. The seeded simulation passed all of 5,000 fresh seeds, and of 3,000 more with `--chatty`.
 With `--sharing`, 4 of 7,000 failed. Two showed a fault in the pool, which is fixed. **Two still fail:** a claim that was raised for a
-move stays raised if the move is declined, and so [exceeds its machines' cores](../docs/scaling.md#limits) until the job is spread again.
+move stays raised if the move is declined, and so [exceeds its machines' cores](../docs/scaling.md#the-deadline) until the job is spread again.
 [The journal](checking-shared-cores.md) has every run, the failed ones too, and what they found, and [an earlier entry](checking-saved-work.md) has older figures.
 
 The campaign does not reach damaged objects, a full store, unlike processors, checkpoints in a folder, or a cloud that hangs.

@@ -33,3 +33,50 @@ its restart. And `down` listed before it terminated, so it too ended nothing dur
   The mark was at first only the folder's first file. But shipped files keep their times, so `find -mtime +30 -delete` took an old input and left the mark, and a program that
   falls back on a default completed with 832 for 1440. Each mark now has the times of its folder's oldest file, and each tree in which ranks work has one too.
   A cleaner that takes single files, and not the oldest first, is not noticed.
+
+## As built for 0.6.0: stores
+
+The **record store** holds the controller's state, and decides which controller leads. The **checkpoint store** holds code,
+libraries, checkpoints, output and ended jobs. Both confirm a write only once it is on disk.
+
+Both are marked as the cluster's own. A store that is not mounted, half copied or another cluster's counts as down, so jobs wait for
+it and lose nothing. If a copy has brought the mark first, each job waits for its own checkpoint, until `ebbtide resume JOB` gives that up.
+Commands warn for as long as a job that runs or waits lacks its code, its checkpoint or its libraries.
+A job that ed243df4 or b21e84fa ran beyond its last save may also have notes of outside files, which nothing lists. So in a copied store it waits until you run that command, once the copy is complete.
+Several clusters may share a checkpoint folder or bucket. Every record has a checksum and a second copy, and
+one damaged copy is mended when a leader starts.
+
+| | embedded | replicated |
+| --- | --- | --- |
+| records | SQLite, on a local disk; NFS and the like are refused | three members of etcd |
+| checkpoints | a folder that every machine can reach | 3 to 64 nodes of Garage 2, with three copies of each object, or any S3 service |
+| survives | crashes, pauses, power loss | those, one lost host, and one disk that is emptied or rolled back |
+
+Use etcd 3.4 from 3.4.22, or 3.5 from 3.5.6, with its `etcdctl`. Versions 3.4.16 to 3.4.21 run with a warning, and earlier ones in
+either series are refused. 3.6 and later, which need `etcdutl`, are untested and run with a warning, though etcd's makers now support only those.
+This release is tested with Garage 2.2.0 and etcd 3.4.23, both as members and as [an etcd of your own](../docs/deploying.md#stores). Only an earlier release was tested with 3.5.16, as members.
+
+Each member runs under a launcher, which keeps a member with an old or empty disk from voting until it has caught up.
+**Never start `etcd` or `garage` on these folders yourself.** To run the stores without `configure`, plan them, copy each folder
+to its host, and start the launchers:
+
+```python
+from pathlib import Path
+from ebbtide.store.servers.plan import plan_stores
+
+stores = plan_stores(Path("stores"), ["store-a", "store-b", "store-c"], first_port=7400)
+print(stores.records.endpoints, stores.blobs.endpoints)
+```
+
+```sh
+python -m ebbtide.store.servers.etcd etcd-0/settings.json
+python -m ebbtide.store.servers.garage garage-0/settings.json
+```
+
+| In a member's `settings.json` | Default | Meaning |
+| --- | --- | --- |
+| `data` | `data` | Its disk. Put it on another volume, so that a missing mount is not taken for a new cluster. |
+| `listen`, `programs` | its host's address; `$EBBTIDE_SERVERS` or `PATH` | The address to bind, and the folder of its programs. |
+| `election_s`, `keep_history_s` | 1, 60 | etcd's election timeout, and its interval between compactions. |
+| `defragment_above_bytes`, `quota_bytes` | 64 MiB, 8 GiB | etcd's limits on free space and on size. A member is defragmented only while the other two serve. |
+| `rpc_timeout_s` | 5 | How long Garage waits for a silent node, before the launcher cuts that off. |

@@ -57,3 +57,61 @@ kernel's. The price of leaving out `smaps` is that mere hints on mappings are lo
 
 Not tried: a move between real machines or kernels. The bridge between two kernels' vdsos is tested with an altered copy of one. The prototype took
 seven images each way between 6.1 and 7.3.
+
+## As built for 0.6.0: snapshots
+
+A worker traces its ranks, and saves each as an image: its processes, threads, memory and open files. One table says of each system call,
+descriptor and mapping whether it is restored or refused. A refusal comes at the capture and names its cause, and the job runs on.
+An image comes with the files that it maps, stored once by hash. It holds no credential of the cluster.
+
+From Linux 6.13, where `userfaultfd` is allowed, a checkpoint copies only huge pages and those that have been written (`snapshot/write_watch.py`). Before a move, the new owner builds a
+*mould*: a process with a sample of one mover's memory (`snapshot/mould.py`). Each arriving rank is forked from it, so only pages that differ are sent, and the ranks share the rest.
+
+A rank whose job is not an operator's runs behind a [wall](../docs/security.md#isolation) (`snapshot/wall.py`), and comes of no mould. It comes of a template only if that can run the machine's own Python with the machine's own variables (`job/environment.py: harmless_start`). Its worker stands outside,
+so it follows no link in that rank's folders (`base/beneath.py`).
+
+## As built for 0.6.0: what is restored
+
+| | |
+| --- | --- |
+| Memory | Private, shared and locked memory, protections, and mapped files with their locks. Untouched memory stays so, and memory that a fork has shared stays shared. |
+| Threads | Ids, registers, names, priorities, and the mutexes that they hold. Their CPUs are [Ebbtide's to choose](../docs/scaling.md#how-adaptive-decides). |
+| Processes | Wrapper scripts, pools and other children, also those that have ended and not been waited for; sessions, limits, the umask and the directory |
+| Signals | Handlers, masks, queued signals and timers. A pending [signal from outside](../docs/programs.md#how-a-program-ends) is dropped. |
+| Clocks | The monotonic, boot and CPU clocks, `getrusage`, `wait4`, `waitid`, `times`, and a process's `stat`, `status` and `io` in `/proc` go on from where they were. |
+| Calls under way | A long write, receive or copy is finished. A timeout counts from the start of its call, with [some exceptions](../docs/limits.md#what-changes-at-a-move). |
+| Descriptors | `file`, `pipe`, `unix_socket`, `epoll`, `eventfd`, `timerfd`, `signalfd`; with offsets, locks and unread bytes. Also named pipes within the rank. |
+| Devices | `/dev/null`, `/dev/zero`, `/dev/urandom`, `/dev/random` |
+| Files | A Python job's `TMPDIR`, `/dev/shm` and deleted files travel in the rank's image, so keep them small. A program's `TMPDIR` is kept with its directory. A file that the rank has asked about keeps its `ctime`, and a folder that it has listed keeps its order. |
+
+A traced rank sees the job's directory under `/ebbtide-rank/job` on every host. Its `TMPDIR` and `/dev/shm` are its own, and the host's `/dev/shm` is hidden.
+A hard link from one of these to another fails with `EXDEV`, as between file systems. So does a rename, if the file is open or has several links. A debugger cannot attach to a rank, and neither `sudo`
+nor a 32-bit program works in one. A program that the user may run but not read fails the job by name. A Python job's ranks run without address randomisation.
+
+The ranks divide 4 million process ids among them, or the host's `kernel.pid_max` before Linux 6.14. Each job begins at a random place in them.
+A rank that starts more processes and
+threads than its share uses its own ids again, as a host does. **An id that a rank prints is not the host's, so do not `kill` it there.** The numbers of its
+descriptors depend on the sockets that MPI has open, as under `mpiexec`.
+
+## As built for 0.6.0: what changes at a move
+
+- The time of day, `rdtsc`, the host's name, the core and the NUMA policy. Two ranks' monotonic clocks no longer agree.
+- Earlier CPU time all counts as user time. That of an ended child counts before it is waited for.
+- A process's `sched` and `schedstat` in `/proc`, and a thread's `io`, would start again at zero. So a moved process that opens one fails the job by name. The host's own counters, such as `/proc/stat`, are the new host's.
+- A file of the rank's that it had not asked about shows its `mtime` as its `ctime`. Times of birth and of access are not kept.
+- Outside the rank's own folders, a closed file is the new host's, with that host's device and inode numbers.
+- Hints such as `MADV_SEQUENTIAL` and `MADV_HUGEPAGE`, `MCL_FUTURE`, and a socket's name and credentials may be lost.
+- A process's `stat`, `status` and `io` in `/proc` open with a descriptor from 768 on, and not the lowest. In plain mode, so does its `children`.
+- A pipe has less room if its user has used up the new host's `fs.pipe-user-pages-soft`.
+- An edge-triggered epoll may report once more.
+- A thread that is bound to a core gets its new worker's cores.
+- A file that was replaced or removed while the rank was reading it, such as an upgraded library, keeps the bytes that it had.
+
+What a rank sent over a network is sent again after a rollback.
+
+If a thread reads through a descriptor just as another writes through it, the job fails by name. Hold a lock, or use `pwrite`.
+
+A seek, or a `poll` or `epoll_wait` with a timeout, takes about 50 µs. So does each read, once the rank has set a timeout on a socket or a terminal.
+
+After a move, `times`, the CPU time of children and the clocks of `pthread_getcpuclockid` take tens of microseconds to read. A process that, 50 times a second or more, reads
+`clock`, `getrusage` or Fortran's `cpu_time` pays under half a microsecond more for each reading.

@@ -106,3 +106,29 @@ of row 23 caught. With a handoff of over 30 s the stragglers' old slots counted 
 bought. Now nothing is tidied while the pool is short of slots, and a handoff counts as stuck after 60 s.
 
 A job still spans twice the machines that it must. Fixing that takes moves that free no machine, and we make none.
+
+## As built for 0.6.0: when ranks move
+
+On whole cores, and under every policy but `fixed`, ranks are dealt by their measured costs and the machines' speeds, moving as few as possible.
+A rebalance must save 0.8% of the parallel time, and win back twice its pause. Many small moves fragment the partition, so a job
+with under 1 MiB a worker is repartitioned when that saves as much. A job asks to leave a machine that is 1.5 times slower than
+its others.
+
+## As built for 0.6.0: machines
+
+- A job that has whole cores, or that sends much, is packed on few machines. Any other takes at most a third of each machine, so that others compute while it waits.
+  Beside jobs that share, a new job takes no gap of under half a machine unless it fits there whole, as long as a machine can be added.
+- A machine holds at most 16 workers a core, and fewer if their memory requires it.
+- Machines are launched for the shortfall between the room that jobs want and what is up or on its way. The only spare capacity that is kept
+  for future demand is what the operator sets in `spare_machines`, as far as the cap allows.
+- Where the free cores are in fractions too small for a waiting job, a machine is added: without delay for a start, a recovery, a
+  preemption or workers of several slots, and otherwise after 20 s. If none can be added, other jobs' workers are moved to join the fractions.
+- Once a machine's worth of cores is idle, a machine whose paid minute is about to end is emptied, and released 3 s before the
+  next. A job with little slack is moved to save money at most once in 20 of its pauses, or 100 on whole cores, unless it is far behind and a third of the pool is idle. One under `fixed` never is.
+- A drained or preempted machine is emptied with no rollback, if the notice outlasts the move and any boot that it needs.
+  Workers leave after about three iterations, and a coordinator after about seven. Workers that stay finish any save
+  that is under way. A job that cannot leave saves 5 s into the notice and again near its end, even with no controller.
+- A slow machine gets no new work, and is replaced after 30 s. A packed job leaves it only all at once. A job leaves a machine on which it has failed three times in
+  5 minutes. It leaves at once one that cannot start it, or cannot reach its other machines or the store.
+  After two stalls, or two declined moves, in a row it leaves the machines concerned in turn. It goes back there only
+  if it could not otherwise run. At the quota, the emptied machine is released before it is replaced.

@@ -52,3 +52,13 @@ and `stat`, `status` and `children` are opened as translated copies. Reads of th
 
 Left out: the ids in a socket's credentials and in `/proc/locks`, and mutexes whose words the kernel reads. A script that runs `ps` without a pause is nearly
 always in the middle of a listing on a busy host, so [a save lets it finish](bugs/reader-of-proc-is-not-saved.md).
+
+## As built for 0.6.0: plain mode
+
+Without namespaces, Ebbtide translates a rank's paths, and after a move its process ids and clocks too.
+
+- Each call that names a path takes about 50 µs. After a move, so does each that takes or gives a process id.
+- Until its first move a rank has its host's ids, so ranks on two hosts can have the same, as under `mpiexec`.
+- After a move a rank sees only its own processes, as it does with namespaces. In `/proc`, files other than a process's `stat`, `status` and `children` show the host's ids.
+- A moved rank is stopped, with an error that says why, if it contends for a priority-inheriting mutex, if it calls `exec` while it holds a robust one, or if it reads a
+  `signalfd` with `readv`.

@@ -45,3 +45,15 @@ The first column is the rule of commit e071928. The last two were patches of a l
 
 Huge pages, the heap after a fork, and the checkpoint's threads were the first suspects. One probe ruled out the first two.
 Pinning was the next, and by itself it changed nothing.
+
+## As built for 0.6.0: waiting
+
+A waiting rank polls for a while, and then sleeps: after 20 ms on a core of its own, and after 30 µs on a shared one. Under MPICH and in a Python job, a rank of
+the same machine wakes it only with a message that its call can use. So `MPI_Waitall` wakes at the last of its messages.
+
+A program may also wait by a loop of its own: of `MPI_Test`, `MPI_Iprobe` and the like, or of calls on its own window, with or without `sched_yield`.
+On a shared core such a loop sleeps too, until a message comes, if it spends under 2 µs between its polls.
+
+- A loop that works in pieces as small as that looks the same. So a rank sleeps for only a second in one loop, or longer once it has had longer waits. If the loop
+  then ends with no message, the rank stays awake in loops for a thousand times as long as it has slept.
+- A loop that reads *another* rank's window sleeps only while that rank is outside MPI.

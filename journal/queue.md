@@ -49,3 +49,47 @@ Equal figures suggest that no job passed another there, so we also submitted its
 An array is expanded by the client, since each index may give another number of blocks, and a kind of job of its own would touch every command. The price is one submission for each.
 A job's record lists the jobs that it still awaits, so those may be archived or deleted once they complete. When one fails, the waiting job is cancelled.
 Leaving it queued would make `wait` hang, and a cancelled job can be resumed.
+
+## As built for 0.6.0: the order
+
+1. **Priority,** the highest first. It is from -1000 to 1000, and 0 by default. `--priority` sets it, and `limits --priority` changes it.
+   Only an [operator](../docs/security.md#users) can raise one above 0. Whoever may steer a job can lower it, and raise it again up to 0.
+2. **Fair share,** the lowest first. A job's share is its owner's recent use, plus the fixed sizes of that owner's jobs that run, or wait ahead of it.
+   So owners take turns, however many jobs each submits.
+3. **Age.** A job keeps its age when it is suspended and resumed.
+
+**Recent use** is the mean of the cores that an owner's jobs held or needed. Use of a day ago counts half (`tuning.use_half_life_s`).
+It is recorded every 30 s, and outlasts restarts and deleted jobs.
+
+## As built for 0.6.0: backfill
+
+A job starts ahead of its turn if its fixed size fits now, and one of these holds. Ebbtide never estimates how long a job will run.
+
+| Ground | It starts if | The jobs ahead of it |
+| --- | --- | --- |
+| Spare cores | No job ahead will need its cores, in whatever order the others end. | start no later. |
+| `--max-time` | Its limit, and 5 minutes to save (`tuning.suspend_s`), end before other jobs' limits leave room for the first waiting job. | start no later than those limits allow. If such a job ends early, they may have to wait for this one. |
+| `--preemptible` | Always. | wait only for it to save. |
+
+With 12 cores, a running job of 8 and a waiting job of 8, four cores are spare. If two jobs of 4 run instead, none is: when one ends, the waiting job needs all the rest.
+**In a large pool with jobs of many sizes, few cores are spare,** so make small jobs preemptible. None is spare while a job waits whose workers take several slots each.
+
+Until the jobs that it passed have started, a job gets no cores beyond its fixed size, and a time limit that let it start cannot be raised.
+Only the first 400 waiting jobs are looked at.
+
+## As built for 0.6.0: preemptible jobs
+
+A preempted job saves, gives up its workers and is `queued` again. It goes on from there when it can, with the same answer, and `wait` and `run` follow it throughout.
+Its time in the queue does not count against its stretch. Jobs are preempted from the back of the order, and only if that lets a job ahead of them start.
+That job must have its turn, or one of the first two grounds above.
+
+| A preemptible job that | yields |
+| --- | --- |
+| started ahead of its turn | at once |
+| has a lower priority | at once; or after running for a minute, if it was preempted before |
+| is behind only by fair share | after running for 30 minutes (`tuning.turn_s`) |
+
+- For a minute after a preemption, being preemptible does not let a job start ahead of its turn.
+- A job that [cannot be saved](../docs/limits.md), or saves nothing in 5 minutes, runs on, and is left alone for 30 minutes. One that is starting or recovering finishes that first.
+- Your own `suspend` or `cancel` overrides a preemption, and so does `down`. The job then stays stopped until you resume it.
+- Only a submission can make a job preemptible, and nothing undoes that.

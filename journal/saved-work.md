@@ -108,3 +108,37 @@ leader read an archive entry that its successor had deleted, which no client can
 
 A review found that the audit had become looser than before: it let an ended job go on with no request to resume it. Each
 reopening now needs one.
+
+## As built for 0.6.0: saved work
+
+However a job stops, it keeps its last two checkpoints until you delete it. The first comes after about 10 s, and then usually one every 25 s.
+A crash costs the work since the last, which is more if an iteration is longer, or if saves are [costly](../docs/architecture.md#checkpoints).
+A job that has completed keeps their states, files and output, but not its ranks' memory, since it cannot be resumed.
+`ebbtide resume JOB` continues a suspended, cancelled or failed job.
+
+| the job | is saved |
+| --- | --- |
+| is suspended, reaches a limit, or is running at `down` | at the end of an iteration, if that comes within `tuning.suspend_s` (300 s) |
+| is cancelled | the same, within 15 s |
+| fails in a step, or loses a machine while it is stopping | at its last checkpoint |
+| fails in `result` | after its last iteration, so no step is repeated |
+| finds the store full for 300 s at its end, and is suspended | at its last checkpoint; `delete` other jobs first |
+
+A job with large state saves only every few minutes, so its output and files appear that late. A crash still costs it under 30 s, since it goes
+back to a [fast copy](../docs/architecture.md#checkpoints). The copy is saved before the job is suspended or fails, so a job that is recovering may need workers in order to suspend.
+The copy is given up by `down --now`, a stop whose time is up, and a failure whose coordinator dies too.
+
+A job stands still while it is saved for a stop, so it repeats no step. But `cancel`, `down` and a limit give up the step under way
+after 5 s, if all earlier ones are saved.
+
+## As built for 0.6.0: ended jobs
+
+An ended job keeps its result, output, log and checkpoints until `ebbtide delete`, unless the operator has set
+[`retain_s` or `max_ended_jobs`](../docs/configuration.md#tuning). It is archived in the checkpoint store, and cannot be read while
+that store is down. `submit` is refused unless the store has room for two more checkpoints of every job that is not
+suspended, plus 5% (at most 1 GiB). `ebbtide storage` names the largest jobs. It leaves out the libraries that they have loaded, which jobs share
+under `mapped/`. Those go once no job that uses them can be resumed.
+
+A job's own size shows only in its first iteration. If three of its checkpoints do not then fit beside what running jobs need, it goes
+back to the queue, and starts again when they do. So does a job whose checkpoints have since grown by a quarter. One with over 300 s of unsaved
+work first saves. `status` gives the figures. `ebbtide resume` starts it anyway.

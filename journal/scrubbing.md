@@ -28,3 +28,20 @@ last checkpoint.
 
 **States that 0.4.0 stored once** were left out at first, since a copy doubles their size. But they were the only saved work that one damaged object could lose. They now come last, and only
 while a tenth of the store stays free; otherwise the leader logs that, and tries again each hour. Parity would take an eighth, but needs a new manifest, and so a new checksum in the job's record.
+
+## As built for 0.6.0: damage
+
+Every read is checked against a checksum. Everything is stored twice,
+or with parity (one more chunk for every eight), so the loss of any one object costs no data. Two can spoil both of a job's kept checkpoints, which share their unchanged pages.
+Ten minutes after it takes over, and then weekly, the leader slowly reads every copy of what jobs store. It writes a
+lost or damaged one again, and warns of each job that it cannot mend. That also gives the states of 0.4.0 and earlier their second copy, while a tenth of the store stays free.
+
+Jobs share stored libraries. A job reads and mends them before it first relies on them.
+
+| lost beyond repair | outcome |
+| --- | --- |
+| a checkpoint of an unfinished job | The job goes back one checkpoint, or else to its setup. If the checkpoint was only missing and comes back, the job goes on from it. Until the job has passed it, a fetch reads it or names the loss. Published output stays, unless both copies of the manifest are lost. |
+| a completed job's result or final state | The fetch names the damage. To compute it again, submit `--from` that job. |
+| part of the output | The command writes the rest, though never over an existing file, and exits with 1. The client raises `DamagedDataError`, with `losses` and `intact`. Lost bytes read as NaN or -1, and a lost part as zeros. |
+| code, inputs, or the states that `--from` copied | A job that needs them fails, and names the loss. If its code or an input is only missing, it waits for that with no machines. |
+| an archived job's record | The job can only be listed and deleted. |

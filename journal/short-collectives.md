@@ -58,3 +58,11 @@ A message that fits one record is sealed, sent and opened strictly in turn, whic
 
 The gain of a tenth is within the noise of single runs. It costs system calls, so shared cores keep whole records. **The gap to `mpiexec` stays, and is the cipher's.** In OpenSSL 3.0, ChaCha20 ran at 4.2 GB/s and OCB at 6.1, but a newer
 OpenSSL is faster with the cipher that we have. A second implementation of our own choosing would save under 0.01 of LAMMPS's time on two machines, where the cipher takes 0.011.
+
+## As built for 0.6.0: short collectives
+
+Under MPICH 4.1 to 5.0, the library itself makes `MPI_Barrier`, and `MPI_Allreduce` of a predefined type and operation, for up to 256 ranks whose
+operands take 4 KiB together. Most ranks then wait once, and not in each of log2(n) rounds. Every rank gets the bits that MPICH would give it.
+
+Set `MPIR_CVAR_ALLREDUCE_INTRA_ALGORITHM=auto`, or any other of MPICH's variables for collectives, to leave them to MPICH. A job needs that if only some of its ranks reach MPI
+through the dynamic loader's usual search, as when a C program is coupled to one that calls MPI through `dlsym` or its standard ABI. Otherwise it ends as deadlocked.

@@ -41,3 +41,37 @@ group numbers from a pipe and kills those groups when the pipe closes. The test 
 When a host signed up under a name in use, the cloud told the older connection that it had been replaced, and that host
 exited. Reading it again showed that a host's own abandoned connection, arriving late after a partition, could have
 made it exit and lose its machines. Only a different incarnation now counts as a twin.
+
+## As built for 0.6.0: the simulated cloud
+
+`ebbtide up` starts a process that stands in for a cloud provider. Its machines are real: each is an agent with its own processes
+and directory. It bills every started minute, allows two launch calls a second after a burst of five, and lists machines up to 5 s
+late. Its state is in memory, so a restart ends every machine and forgets the bill.
+
+A host divides its CPUs among its machines if each can have `slots_per_machine` of them; otherwise they share all.
+`cloud.own_cores = true` runs only as many machines as have their own, which you need to time real computing. Machines still share memory
+bandwidth and disk. Start two clusters on one computer under `taskset`, with different CPUs.
+
+Machines can run on other hosts, to time boots and bills there. Set `cloud.host`, copy `services/cloud-host` to each, and run
+`ebbtide serve cloud-host`. Embedded stores serve too if `stores.checkpoints` is a shared folder. For real work, [join the hosts](../docs/machines.md#your-own-hosts) instead.
+A host's `services/cloud-host/settings.json` can override its number of `machines`, `name`, `address` and `history` folder.
+A host that is cut off keeps its machines, and one that restarts loses them.
+
+To inject a fault yourself:
+
+```python
+from ebbtide.cloud.simulated import messages
+from ebbtide.cloud.simulated.client import SimulatedProvider
+
+
+async def freeze(cluster, machine_id):
+    cloud = SimulatedProvider(cluster.provider, cluster.name)
+    try:
+        return await cloud.strike(messages.PauseMachine(machine_id, for_s=30))  # whether it struck
+    finally:
+        await cloud.close()
+```
+
+The others are `KillWorker`, `KillMachine`, `IsolateMachine`, `SlowMachine`, `Preempt`, `FailBoot`, `LoseReply` and `SetCapacity`.
+`cloud.statement()` gives the bill for each machine. Slowing affects only replayed jobs. Isolation cuts the connections of agents,
+workers and coordinators. It stops the ranks of a job that spans machines, which looks the same to the others.

@@ -75,3 +75,39 @@ took the same sizes but one (which dipped to 80 workers for 40 s), and the worst
 nothing easy, and changed nothing. On a quiet host `swings` takes 79 s on 9 processes (470 CPU-seconds), so the 750 were
 partly the crowd's; with a load of 30 it took 162 s. The processes are about half idle, since each second waits for whichever of them had a
 partition to make.
+
+## As built for 0.6.0: what `simulate` runs
+
+The policy, the allocator, the machine ledger and the cloud's billing are the code that runs live. Jobs and machines are a model, which works out once a
+second how fast each job runs beside the others:
+
+| part | how it is modelled |
+| --- | --- |
+| An iteration | A parallel phase, which ends with the slowest machine's ranks, and then a serial phase on one core. |
+| Whole cores | A worker's ranks run one after another on its core. |
+| Shared cores | Jobs divide the rest of a machine by [the agents' weights](../docs/scaling.md#how-adaptive-decides). A rank uses one core at most. Where several jobs share, 5% stays idle. |
+| Neighbours | Where they keep all shared cores busy, a job computes 4% slower, and 5% more for each doubling of its ranks beyond its fixed size. It also loses 5 ms at each wait. |
+| Uneven machines | With `--speed-spread 0.3`, the fastest is up to 30% faster than the slowest. A job's fixed-size time is that on its first machines. The yardstick assumes even ones. |
+| Starts, moves and saves | Pauses that grow with a worker's ranks and their memory. |
+
+`--trace` prints each decision. From Python, call `ebbtide.lab.simulate.run.simulate(workload, policy, options)`. Its `charges` take other constants, in
+`ebbtide.lab.simulate.charges.Charges`. Ten jobs take about two seconds, and 400 on 1,000 machines about three minutes for each simulated hour.
+
+The model is kinder than life in that a job knows its true fixed-size time, unless `baseline_error` is set. Memory bandwidth, links and the store have no
+limit, and nothing else runs on the machines, so its bill [can be well below a live one](../docs/known-issues.md#a-bill-or-a-figure-is-off) on a busy host. It is
+harsher in that every killed worker causes a rollback to the last save, and no standby takes over.
+
+## As built for 0.6.0: scenarios
+
+`python -m benchmarks.policies PART` runs generated fleets on uneven machines. Five jobs in eight have three ranks a core, two have one, and one is tight.
+Each part prints the late jobs, the pool's size over time and the allocator's time, and exits with 1 if a job is late or it misses its target.
+
+| part | what happens | target |
+| --- | --- | --- |
+| `small`, `full` | The loads of 8 or 400 jobs swing. It also prints the bill, over perfectly packed `mpiexec`. | |
+| `thrash` | Noise alone, at a steady mean load. | Once settled, the pool never reverses. |
+| `stampede` | Every job's work rises tenfold at once. | At most 5 handoffs a job in ten minutes. None runs at under half its pace for three. |
+| `late` | One job of 400 loses two minutes. | The pool grows by no more than that job could use, and 1%. |
+| `slow` | A machine loses a third of its speed, and later the load falls. | That machine goes first, or among the first 2%. |
+
+`--jobs`, `--kinds`, `--cores`, `--spread` and `--baseline-error` change the fleet, and `--seed` repeats one.

@@ -90,3 +90,22 @@ The same tests against Slurm 26.11.2, built from source, found two bugs that 22.
   prefer the controller's folder of commands, and a failing `squeue` is a warning of the cluster.
 
 It also words the refusal of an array differently, which would have broken a provider that read errors.
+
+## As built for 0.6.0: what happens when
+
+| Event | Outcome |
+| --- | --- |
+| A request waits in the queue | The machine is `queued`: not billed, and not timed as a boot. A job that wants to grow runs on at its size. Policies count the last eight waits as part of a boot, so with a long queue they give back fewer cores. |
+| A request is no longer needed | It is withdrawn after 10 s. The oldest requests keep their places. |
+| A time limit comes near | A replacement is asked for, if the quota has room, and jobs move to it with no rollback. If it has not come 30 s before the end, they shrink, or else go back to their last checkpoints and wait. |
+| Slurm preempts a machine | The same, within the partition's or QOS's `GraceTime`. With none, or with suspension, it is a lost node. |
+| A node keeps failing a job | Its machine is replaced. For an hour, requests leave that node out while enough others are free. |
+| A node dies, or you `scancel` a machine | Its jobs roll back to their last checkpoints. `ebbtide drain MACHINE` gives one back with no rollback. |
+| A machine does not boot | `status` shows the last line of its log, such as a failed command of `setup` or an unreachable controller. |
+| Slurm refuses a request | Half as many machines are asked for, down to one. `status` then shows Slurm's words. |
+| `sbatch` gets no reply | No second allocation is made. Each request is submitted held, and only one of a launch's requests is ever released. |
+| slurmctld is down | Jobs run on, and no machine counts as lost. A machine that is released ends its own job. |
+| No controller runs | Machines [end themselves](../docs/machines.md#how-machines-end) once they serve no job, and the reaper withdraws queued ones after 60 s. With no reaper either, a request that starts ends within 2 minutes. |
+
+Ebbtide lists and cancels only your own jobs whose names begin with the cluster's, such as `ebbtide-1f2e3d4c5b6a:`. No credential is in a job's script,
+arguments or environment. The nodes get the environment of the shell that ran `up`, less Slurm's variables and any that look like credentials.

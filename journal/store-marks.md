@@ -24,3 +24,18 @@ be told from an emptied one, so a leader that finds it empty looks for the mark.
 
 A mark does not prove a copy whole. So a rebuild counts the jobs that it did not find and goes on looking, and a job goes forward
 again to a checkpoint that comes back. `--accept-loss` is the way out when data is gone for good.
+
+## As built for 0.6.0: when a member returns
+
+The launchers assume that at most one disk at a time has lost data. A member has recovered once it logs `serving`.
+
+| Situation | What happens | What to do |
+| --- | --- | --- |
+| A member's database is damaged | It is moved to `*.discarded` and rebuilt. | Nothing. |
+| After a full stop, etcd cannot run on one disk | Its launcher exits with the error. | Empty that disk. |
+| A second member restarts while one is down | etcd waits, and Garage deletes no old checkpoints. | Start the missing member. |
+| A Garage disk is over 12 hours older than two others | Its database is rebuilt, so that deleted objects stay deleted. | Nothing. |
+| Two disks of one store are empty, or not mounted | They wait. | Bring a disk back, or accept the loss. |
+
+To accept a loss, run `ebbtide serve NAME --accept-loss` for two etcd members or one Garage node, the one with data first.
+Confirmed writes that only the missing disks held are gone. Do not leave the flag in a service file.

@@ -71,3 +71,37 @@ Seconds, the worst of three runs, with the store on the same busy host.
 | `run -n 1 true` | 0.85 | 0.88 |
 
 The old fetch flushed each file. A sync flushes only a copy that it keeps, since the store has all the rest. Bytes cost only what has changed, but each sync reads the whole listing and notes, at about 15 µs a name. A large file that the job renames is fetched again.
+
+## As built for 0.6.0: nothing of yours is lost
+
+Whatever a sync would overwrite or remove is first moved to `.ebbtide-kept/JOB/`, unless it is that job's own earlier version, or has the
+same contents. One line says so, and it is no failure. A name that is kept a second time goes to `JOB.2/`, and `../a` becomes `_parent/a`.
+The folder is never shipped, and nothing empties it, so **delete it when you no longer need the old files**. A sync follows no link: it keeps the link, and puts the job's file or folder there.
+
+| when | what happens |
+| --- | --- |
+| You or another run change a name that the job changes too | The name is left alone while the job runs. When it stops, the job's version takes the name, and the other is kept. |
+| You or another run add to a file to which the job appends, as with `>>` | When the job stops, its lines are added to the end. That needs [the notes of its `run`](../docs/programs.md#input-output-and-signals); otherwise the row above applies. |
+| You edit a file that the job has only read, opened or been `put` | Your version stays. |
+| You remove some of the job's output while it runs | It comes again if the job changes it, and when the job stops. |
+| The job removes a folder in which you have other files | The folder stays, and is named. |
+| A job that has failed is resumed from an earlier save | The next sync takes back the later changes, and your kept files return. Meanwhile the job does not see the later files, thanks to a list in `.ebbtide-kept/JOB.later`. If it needs an ignored file that they have replaced, it stops and says how to get that back. |
+| With `--folders each`, several ranks write one name | The other ranks' parts come beside it, as `log.rank-3.txt`. |
+| A file cannot be written, or the directory has been moved, even if a new one has its name | That is named, nothing is removed, and `run` exits with 74. |
+
+A sync may be interrupted at any point. A file changes only once all of its new contents are here. After SIGKILL it may be half patched, until the next sync.
+
+## As built for 0.6.0: files that stay behind
+
+What `.ebbtideignore` lists, a [secret](../docs/files.md#what-is-shipped), and the file that takes the command's own output, as with `> log` or `| tee log`, are
+*placeholders* in the copy. The job sees their names, sizes, modes and times.
+
+| the job | what happens |
+| --- | --- |
+| removes or renames one, changes its mode, or writes it anew | The same happens to your file, which is kept if it would be lost. Output follows its file. |
+| opens one to read and closes it at once, as GROMACS does before a backup | It learns that the file exists. |
+| reads one, appends to it, or opens it to update, as HDF5 and Fortran do before they overwrite | The job stops, names the file, and keeps its saved work. `ebbtide put JOB FILE` and `ebbtide resume JOB` go on. If it is old output, remove it before the run. |
+| reads an ignored one by an absolute path, or through a link | It gets the machine's own file of that path, if there is one. Use that for large inputs on a shared file system. |
+
+Ignored folders have placeholders for 5,000 names in all. One that has more is treated like a folder [above the directory](../docs/files.md#what-is-shipped): the job reads the machine's
+own files there and may add names, but stops if it would change, remove or rename those.

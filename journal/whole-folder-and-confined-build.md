@@ -59,3 +59,42 @@ Most of the first row's rise is a second Python, which imports the tracer. Each 
 
 **Wrong guesses.** We gave the stand-in the working directory as the project's root, which holds only for a script, so jobs in packages lost their absolute paths. And `--from` moved the whole tree with the working directory,
 though a further shipped folder is named by its real path. Both have tests in `tests/job/test_first_build.py`.
+
+## As built for 0.6.0: what is shipped
+
+The ranks run in a copy of the current directory, with its modes, times and links. What a link leads to outside the directory
+is shipped too, once, and comes back like the rest.
+
+| | |
+| --- | --- |
+| Left out | What `.ebbtideignore` lists, in the syntax of `.gitignore` without classes such as `[[:digit:]]`, which the job sees as [placeholders](../docs/files.md#what-is-shipped). It does not see virtual environments, nor `.ebbtide-kept`, `.git`, `.hg`, `.svn`, `__pycache__`, `.pytest_cache`, `.mypy_cache`, `.ruff_cache`, `.hypothesis`, `.ssh`, `.aws`, `.azure`, `.kube`, `.gnupg`, `.netrc`, `.git-credentials`, `.pgpass`, `.pypirc` and `.vault-token`, unless `--include` or a line such as `!.git` spells the name. A cluster's files, its store, client files and a cluster file with keys are never shipped. |
+| Secrets | A file with a private key stays behind, and so does a hidden file or `*.env` with a setting that looks like a credential, unless `--include` or a line such as `!.env` spells its name. It is a placeholder too. |
+| Limit | 1 GiB and 500,000 files. Each 100,000 files add 15 to 20 s to every start on a machine. `--include PATH` ships a file, folder or pattern, even one outside the directory, whatever the limit and the ignore file say. |
+| The program | It is looked for on `PATH` and then in the directory. One outside the directory must have the same path on every machine. |
+| Python | Packages are not shipped. If the program's Python is the one in which Ebbtide is installed, the submission names imported packages that differ on the machines, and a machine that lacks that Python uses its Ebbtide's. For any other Python, the job's log names them. |
+| Arguments | A path that would mean another file in the copy is refused: one that climbs out with `..`, one to a file that is left out, or one from `<(...)`. |
+| Absolute paths | A path into the directory means the copy, whether it is in an argument, a script, a deck or `LD_LIBRARY_PATH`. One to something that was left out, such as a virtual environment, means the machine's own file. A name that the directory gets after the submission is not seen; [`put`](../docs/files.md#steering-a-running-job) it. |
+| `..`, and links to what was left out | They reach the machine's own file, if it has one, which the job [may not change](../docs/files.md#where-a-job-may-write). A new name above the directory is made in the copy, and comes back. If the program misses a file above the directory that you have, even in a listing, `run` and `result --files` name it and exit with 74. |
+| `$PWD` | It and `getcwd` give the copy's own path, which is `/ebbtide-rank/job/_` and then the directory's. A link to that path is mended when it comes back; text in a file is not. |
+| `TMPDIR` | Each rank has its own, which does not come back. A rank may pass another the full path of a file there. That works only if the ranks have [one directory](../docs/files.md). For one common folder, run `env TMPDIR=. ./solver`. |
+| Limits | The ranks get your umask, and your stack limit as far as their host allows. Set other limits in a script. |
+| Libraries | Those in the directory go with it. The submission says where the others are, but for those of C and C++. If a machine lacks one, the loader names it, and the status is 127. Replacing a library does not change a job that has loaded it. |
+
+## As built for 0.6.0: what is shipped
+
+A job's whole folder goes with it, by [the same rules as a program's](../docs/files.md#what-is-shipped): `.ebbtideignore` leaves files out, secrets stay behind,
+the limit is 1 GiB and 500,000 files, and every path into the folder means the job's copy. Installed packages are not shipped.
+
+| Target | Runs as under | Its folder |
+| --- | --- | --- |
+| `job.py:Solve` | `python job.py` | The file's. If that is a link, the real file's goes too. |
+| `pkg.job:Solve`, or `pkg/job.py:Solve` if it imports from its own package | `import pkg.job` | The one that holds `pkg`; or `pkg` alone, if pip has installed it. |
+
+- **A folder on `PYTHONPATH`** goes whole too, by its own `.ebbtideignore`, if it lies in the current folder, or in or beside the job's. One that pip has filled,
+  or that only shares your home with the job, is the machine's own.
+- **`--include PATH`** ships a further file, folder or pattern, such as `../lib`. It starts from the folder of the job's file.
+- **The files of [inputs](../docs/jobs.md#grids-and-large-arrays)** are uploaded as inputs, and do not count towards the limit. Blocks see their names, but can open them only if `--include` names each.
+
+`submit` first builds the job on your host, as a rank in a copy under `TMPDIR`, so a constructor changes none of your files. As on a cluster, it is stopped by name
+if it would change anything outside the copy, other than what `--unsaved` names. It is also stopped if it finds something through `..` that is not shipped:
+name that with `--include`, or in `.ebbtideignore`, as in `../common`, if every machine has it. On a host that allows no tracing, only relative paths are confined.

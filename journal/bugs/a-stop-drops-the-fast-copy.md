@@ -11,7 +11,7 @@ Status: fixed
 So it does before a crash or a clash over a file that may fail the job. A job that is to be suspended, and has lost its coordinator or is recovering, takes one more attempt to save the copy.
 A clash that a checkpoint revealed also left that checkpoint counted as being committed, so the rescue never began.
 
-**Limits,** which [the manual states](../../docs/data.md#saved-work). A stop whose time is up, or that was asked not to save, does not wait.
+**Limits,** which [the manual states](../../docs/managing.md#saved-work). A stop whose time is up, or that was asked not to save, does not wait.
 [Further cases](failures-and-stops-drop-the-fast-copy.md) were fixed later.
 
 **Test.** `tests/faults/test_fast_copies.py`, and `tests/sim/test_copies.py`.

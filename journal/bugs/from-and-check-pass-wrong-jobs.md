@@ -25,6 +25,6 @@ Leaving out private names would pass those eight, and miss any private tally. Ea
 
 **A stopped job's gzip file lacks its end.** That does not exist until the file is closed, as after a kill under `mpiexec`. Closing it at a save would change the file of a job that goes on.
 
-The [manual](../../docs/data.md#starting-from-another-job) states both.
+The [manual](../../docs/jobs.md#starting-from-another-job) states both.
 
 **Tests.** `tests/rank/test_variables.py`, `tests/job/test_check.py`, `tests/launcher/test_local.py` and `tests/live/test_needs.py`.

@@ -13,7 +13,7 @@ stored just twice. So all that is stored would need a third copy or a second par
 
 We deleted each of the 91 pairs among the 14 objects of a small job's two checkpoints. Only the pair of the shared chunk and its parity spoiled both. That job had no libraries, files or output. No fix was built.
 
-**Why it is no bug.** [The manual](../../docs/data.md#damage) promises to survive the loss of any one object, and this takes two. The loss is named, never read as other bytes, and the job then begins again from its setup.
+**Why it is no bug.** [The manual](../../docs/operating.md#when-a-part-fails) promises to survive the loss of any one object, and this takes two. The loss is named, never read as other bytes, and the job then begins again from its setup.
 We deleted every single object and every pair of two checkpoints. Each single loss left both whole, and each pair left either the right bytes or `DamagedError`.
 
 **Test.** `tests/store/test_images.py::test_one_lost_object_spoils_no_kept_checkpoint_and_two_never_give_wrong_bytes`.

@@ -21,7 +21,7 @@ A miss seeks another block's part, or one's own cache. `O_RDWR | O_CREAT` opens 
 
 Watching a Python job's `TMPDIR` was tried, and mends the third row. But it stopped a right job whose blocks each keep a SQLite database of one name there, as the manual allows. So it was not kept.
 
-**Rule.** The guard is deleted, which ends the false stop; see [A job changes only what it owns](../a-job-changes-only-what-it-owns.md). Each rank is a node of its own, as [the manual](../../docs/data.md#names-on-a-node) says. So the first three rows give what `mpiexec` gives with one rank on each host, which the test compares.
+**Rule.** The guard is deleted, which ends the false stop; see [A job changes only what it owns](../a-job-changes-only-what-it-owns.md). Each rank is a node of its own, as [the manual](../../docs/files.md#where-a-job-may-write) says. So the first three rows give what `mpiexec` gives with one rank on each host, which the test compares.
 
 **Cost.** A program that expects all its ranks on one host now misses the others' files there, as it does under `mpiexec` on several, where the guard stopped some by name.
 

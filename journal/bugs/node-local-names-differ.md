@@ -8,7 +8,7 @@ Status: closed; what is left is no bug
 
 **Fix.** A rank that depends on a name which another has made [stops the job](../node-local-names.md).
 
-The rest is [a rule of the manual](../../docs/data.md#names-on-a-node), with no change of behaviour: each rank is a node. A name that a rank has itself made anew is its own, so it is no lock or mailbox,
+The rest is [a rule of the manual](../../docs/files.md#where-a-job-may-write), with no change of behaviour: each rank is a node. A name that a rank has itself made anew is its own, so it is no lock or mailbox,
 as it would be on one host. Those are the calls of a program that keeps a scratch file or a cache on each node, which must work.
 A Python block's `TMPDIR` has been its own since 0.5.0, and jobs append to one name there, so it is not watched. In shared mode a Python job's lookups and opens to read
 do not stop at the tracer, since that would take `stat` from 2 to about 50 µs. So it finds another's name in `/dev/shm` missing, as on separate nodes.

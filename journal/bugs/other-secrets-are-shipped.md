@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent tester (a model), from what [the manual](../../docs/programs.md#what-is-shipped) admits. It has been reproduced.
+**Found by** an independent tester (a model), from what [the manual](../../docs/files.md#what-is-shipped) admits. It has been reproduced.
 
 **How it shows.** `.env`, `server.pem` and `id_ed25519` go to the store and to each of the job's machines, where [other jobs can read them](jobs-are-not-isolated.md).
 

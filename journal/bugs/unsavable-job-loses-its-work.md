@@ -2,7 +2,7 @@
 
 Status: fixed
 
-**Found by** an independent tester (a model), from what [the manual](../../docs/programs.md#a-job-that-cannot-be-saved) admits. It has been reproduced in the simulation.
+**Found by** an independent tester (a model), from what [the manual](../../docs/managing.md#a-job-that-cannot-be-saved) admits. It has been reproduced in the simulation.
 
 **How it shows.** A job whose rank holds a socket or a GPU, or runs on a host without `ptrace`, is not saved, and `status` says so. It runs up to 5 minutes past its limit, and then goes back to its last save, if it has one.
 

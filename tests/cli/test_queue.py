@@ -9,12 +9,23 @@ from tests.conftest import eventually, run_command
 from tests.docs.pages import listings, shell
 
 HEAT = "ebbtide.examples.heat:Heat"
+SWEEP = """
+import ebbtide
+from ebbtide.client.submission import JobConfig
+
+heat, params = "ebbtide.examples.heat:Heat", {"size": 64, "blocks": 2, "iterations": "{index}"}
+with ebbtide.Client.connect() as client:
+    client.submit_array(JobConfig(heat, params=params, name="sweep", array="1-2"))
+    last = client.submit(heat, params | {"iterations": 3}, after=["sweep-*"], priority=-1)
+    client.wait(last.id)
+    client.delete(*client.select("sweep-*"))
+"""
 
 
 @pytest.mark.story
 def test_the_listings_and_then_a_chain_that_is_cancelled_by_pattern(cluster, client, tmp_path):
-    script = "".join(listings("docs/queue.md", "console")).replace("$ ", "")
-    (tmp_path / "sweep.py").write_text(*listings("docs/queue.md", "python"))
+    script = "".join(listings("docs/managing.md", "console")).replace("$ ", "")
+    (tmp_path / "sweep.py").write_text(SWEEP)
     assert "-10, preemptible" in shell(f"{script}python sweep.py", tmp_path, EBBTIDE_CLUSTER=str(cluster.directory))
     assert [(job.name, job.state) for job in client.jobs()] == [
         ("filler", "cancelled"),

@@ -108,7 +108,7 @@ def test_a_users_own_folders_are_never_adopted_or_erased(load, tmp_path):
     assert sorted(path.name for path in tmp_path.iterdir()) == ["cluster.toml", "mine"]
 
 
-@pytest.mark.parametrize("page", ["configuration.md", "deploying.md"])
+@pytest.mark.parametrize("page", ["configuration.md", "deploying.md", "machines.md"])
 def test_the_manuals_files_load(load, tmp_path, page):
     examples = re.findall(r"```toml\n(.*?)```", (Path(__file__).parents[2] / "docs" / page).read_text(), re.S)
     assert examples

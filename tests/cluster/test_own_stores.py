@@ -29,7 +29,7 @@ from tests.conftest import eventually, run_command
 from tests.upgrade.jobs import Chain
 
 CHAIN = f"{Path(__file__).parents[1] / 'upgrade' / 'jobs.py'}:Chain"
-MANUAL = Path(__file__).parents[2] / "docs/deploying.md"
+MANUAL = Path(__file__).parents[2] / "docs/operating.md"
 
 
 def complete(cluster, iterations=3, **options):

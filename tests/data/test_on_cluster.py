@@ -356,8 +356,8 @@ def test_a_large_value_waits_out_an_outage_and_the_status_says_why(site, tmp_pat
 
 
 def test_the_listings_of_the_manual(site, tmp_path):
-    (tmp_path / "blur.py").write_text(*listings("docs/data.md", "python"))
-    for line in listings("docs/data.md", "console")[0].splitlines():
+    (tmp_path / "blur.py").write_text(listings("docs/jobs.md", "python")[1])
+    for line in listings("docs/jobs.md", "console")[0].splitlines():
         shell(line.removeprefix("$ "), tmp_path, EBBTIDE_CLUSTER=str(site.folder / "cluster"))
     with h5py.File(tmp_path / "film.h5") as film:
         assert film["snapshot"].shape == (4, 256, 256) and list(film["snapshot.iteration"]) == [20, 30, 40, 50]

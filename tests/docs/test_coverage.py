@@ -25,4 +25,4 @@ def test_the_generated_references_are_current(page):
 
 def test_every_policy_and_every_cause_of_a_wait_is_described():
     assert first_column(section("docs/scaling.md", "Policies")) == set(POLICIES)
-    assert first_column(section("docs/scaling.md", "The allocator")) == set(Cause)
+    assert first_column(section("docs/scaling.md", "When machines are short")) == set(Cause)

@@ -75,9 +75,9 @@ def test_configuring_several_hosts_writes_what_the_steps_copy(tmp_path):
 
 
 def test_planning_the_stores_by_hand(tmp_path):
-    (tmp_path / "plan.py").write_text(*listings("docs/deploying.md", "python"))
+    (tmp_path / "plan.py").write_text(*listings("journal/outside-services.md", "python"))
     assert "store-c" in shell("python plan.py", tmp_path)
-    for line in listings("docs/deploying.md", "sh")[0].splitlines():
+    for line in listings("journal/outside-services.md", "sh")[-1].splitlines():
         assert (tmp_path / "stores" / line.split()[-1]).is_file()
 
 
@@ -86,7 +86,7 @@ async def test_striking_a_machine(start_cluster):
     with cluster.client() as client:
         (machine,) = eventually(lambda: [machine.id for machine in client.machines() if machine.state == "up"])
     names = {}
-    exec(*listings("docs/simulating.md", "python"), names)
+    exec(*listings("journal/simulated-cloud-hosts.md", "python"), names)
     assert await names["freeze"](cluster, machine) is True
 
 
@@ -100,8 +100,8 @@ def test_simulating_the_example_workload(checkout):
 @pytest.mark.long
 def test_replaying(checkout):
     (checkout / "workloads" / "desk.json").write_text(json.dumps(SHORT))
-    _, first, answers, _ = listings("docs/simulating.md", "sh")
-    shell(answers, checkout, XDG_CACHE_HOME=str(checkout))
+    _, first, _ = listings("docs/simulating.md", "sh")
+    shell("python -m ebbtide.lab.replay.answers workloads/desk.json", checkout, XDG_CACHE_HOME=str(checkout))
     replay, judge = first.splitlines()
     shell(f"{replay} --speed 4 --directory kept", checkout, XDG_CACHE_HOME=str(checkout))
     # Its verdict on times depends on how busy this host is.

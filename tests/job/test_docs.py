@@ -1,4 +1,4 @@
-"""Runs the code of docs/jobs.md and docs/porting.md."""
+"""Runs the code of docs/jobs.md."""
 
 import re
 import subprocess
@@ -9,21 +9,20 @@ import numpy as np
 import pytest
 
 from ebbtide.local.check_job import check
-from tests.job.rig import each_block
 
 DOCS = Path(__file__).parents[2] / "docs"
-TEXT = (DOCS / "jobs.md").read_text() + (DOCS / "porting.md").read_text()
+TEXT = (DOCS / "jobs.md").read_text()
 FILES = dict(re.findall(r"```python\n# (\w+\.py)\n(.*?)```", TEXT, re.DOTALL))
 JOBS = [f"{name}:{job}" for name, code in FILES.items() for job in re.findall(r"class (\w+)\(ebbtide.Job\)", code)]
 
 
-def run_file(folder, name, *launcher):
+def run_file(folder, name):
     (folder / name).write_text(FILES[name])
-    subprocess.run([*launcher, sys.executable, name], cwd=folder, check=True, timeout=55)
+    subprocess.run([sys.executable, name], cwd=folder, check=True, timeout=55)
 
 
 def test_no_listing_is_left_out():
-    assert TEXT.count("```python") == len(FILES) == len(JOBS) + 1
+    assert TEXT.count("```python") == len(FILES) == len(JOBS)
 
 
 @pytest.mark.parametrize("target", JOBS)
@@ -34,25 +33,9 @@ def test_each_job_runs_and_passes_the_check(tmp_path, target):
 
 
 def test_the_port_computes_the_same_bits_as_the_mpi_original(tmp_path):
-    run_file(tmp_path, "jacobi_mpi.py", Path(sys.executable).with_name("mpiexec"), "-n", "4")
+    mpiexec, program = Path(sys.executable).with_name("mpiexec"), Path(__file__).with_name("jacobi_mpi.py")
+    subprocess.run([mpiexec, "-n", "4", sys.executable, program], cwd=tmp_path, check=True, timeout=55)
     original = np.load(tmp_path / "plate.npy")
     (tmp_path / "plate.npy").unlink()
     run_file(tmp_path, "jacobi.py")
     assert original.max() > 0.9 and np.array_equal(np.load(tmp_path / "plate.npy"), original)
-
-
-@pytest.mark.parametrize(
-    ("row", "expected"),
-    [
-        ("MINLOC", [(3, 2)] * 3),
-        ("scan", [5, 9, 12]),
-        ("reduce", [12] * 3),
-    ],
-)
-def test_the_table_of_equivalents_is_right(row, expected):
-    (recipe,) = re.findall(rf"^\| `{row}.*\| `(.*)` \|$", TEXT, re.MULTILINE)
-
-    def follow(block):
-        return eval(recipe, {"block": block, "x": 5 - block.index})
-
-    assert each_block(3, follow) == expected

@@ -1,4 +1,4 @@
-"""What is known of one ordinary run. `ebbtide estimate --save` writes it, and docs/estimating.md describes it."""
+"""What is known of one ordinary run. `ebbtide estimate --save` writes it."""
 
 from typing import Annotated, Literal
 

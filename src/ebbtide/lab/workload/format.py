@@ -1,4 +1,4 @@
-"""Workload files: a cloud, the jobs submitted to it, and what goes wrong. docs/simulating.md describes them."""
+"""Workload files: a cloud, the jobs submitted to it, and what goes wrong. docs/simulating.md has an example."""
 
 import itertools
 import json

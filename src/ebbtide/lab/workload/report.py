@@ -1,4 +1,4 @@
-"""What a replay or a simulation found. Times are the workload's seconds. docs/simulating.md describes the file."""
+"""What a replay or a simulation found. Times are the workload's seconds."""
 
 from pathlib import Path
 from typing import Any, Literal
