@@ -109,6 +109,15 @@ def test_a_job_that_falls_behind_is_given_more_room():
     assert (after.sharing.cores if after.sharing else after.size) > 1.1 * before.sharing.cores
 
 
+def test_a_leap_in_need_is_followed_within_half_a_minute_and_a_fall_slowly():
+    advised = Advised(work_s=8.0)
+    low = advised.run(300)[-1].sharing.need
+    advised.solver.work_s, advised.solver.serial_s = lambda _: 30.0, 1 - 30 / 32
+    assert advised.run(30)[-1].sharing.need > 0.75 * 30 / 1.1  # the trend alone reaches 0.57
+    advised.solver.work_s, advised.solver.serial_s = lambda _: 8.0, 1 - 8 / 32
+    assert advised.run(30)[-1].sharing.need > 2 * low
+
+
 def test_a_jobs_room_covers_the_memory_of_its_workers():
     recommendations = Advised(slot_memory_bytes=100 << 20).run(900)  # each worker takes 64 MiB
     assert all(

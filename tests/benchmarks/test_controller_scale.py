@@ -17,7 +17,6 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
 
 
 @pytest.mark.long
-@pytest.mark.timeout(900)  # the jobs' averages take minutes to follow the surge
 def test_sharing_jobs_roll_back_once_when_the_leader_and_machines_die_together(tmp_path: Path) -> None:
     figures = peak.run(tmp_path, jobs=12, share=True)
     assert figures["broken"] == []

@@ -234,6 +234,8 @@ class Pool:
         job = self.jobs[grant.job]
         assert job.pending is None, "a busy job was given a grant"
         assert grant.reason
+        is_same = (grant.workers, grant.coordinator) == (job.members, job.coordinator)
+        assert not (is_same and job.stage is Stage.RUNNING), "a job was granted what it has"
         assert all(count > 0 for count in grant.workers.values())
         assert grant.size >= min(job.limits.min_workers, job.wants)
         assert grant.size <= max(job.wants, job.size)

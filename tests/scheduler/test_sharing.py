@@ -9,7 +9,6 @@ from ebbtide.job.spec import Limits
 from ebbtide.scheduler.allocator import SHORT_FILL, Allocator
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import Sighting
-from ebbtide.scheduler.level import URGENT_PAUSES
 from ebbtide.scheduler.plan import Cause, Demand, Plan, Stage
 from ebbtide.scheduler.settings import PoolSettings
 from tests.scheduler.rig import SLOTS, UPPER, Job, Pool, sharing_for
@@ -148,13 +147,11 @@ def test_the_memory_of_a_job_that_waits_for_whole_cores_is_not_inferred_from_its
     assert bool(Allocator().plan(0, ledger, [waiting, job]).grants) == fits
 
 
-def test_a_machine_that_half_a_swap_has_overbooked_is_relieved_though_no_job_has_slack() -> None:
+def test_a_machine_that_half_a_swap_has_overbooked_is_relieved_at_once_though_no_job_has_slack() -> None:
     ledger, (full, roomy) = machines_up(2, slots=8)
     declined = replace(running("declined", {full: 8}, cores=8.0), busy=True)
     job = replace(running("job", {roomy: 6, full: 2}, cores=8.0), pause_s=5.0)
-    allocator = Allocator()
-    plans = (allocator.plan(now, ledger, [declined, job]) for now in range(round(URGENT_PAUSES * job.pause_s) + 1))
-    assert [grant.workers for grant in next(plan.grants for plan in plans if plan.grants)] == [{roomy: 8}]
+    assert [grant.workers for grant in Allocator().plan(0, ledger, [declined, job]).grants] == [{roomy: 8}]
 
 
 def test_a_drained_machine_is_not_released_while_it_holds_only_a_coordinator() -> None:

@@ -7,6 +7,7 @@ tight         It waits too often or too briefly to lend its cores, and keeps the
 `thresholds.py` says how much room a job that shares is given.
 """
 
+import copy
 import math
 from dataclasses import dataclass, field
 
@@ -20,6 +21,7 @@ from ebbtide.model.load import Load
 FIRST_SAMPLES = 4  # at fixed size, before anything is decided,
 FIRST_S = 15.0  # and for this long
 TREND_S, RECENT_S = 60.0, 15.0  # the memories of the moving averages
+LEAP = 1.15  # a recent need of so many times the trend's is no noise, so the trend forgets all that came before it
 # A tight job waits more often than this, in real seconds, or computes for more than this part of its time.
 LEAST_WAIT_GAP_S, MOST_BUSY = 0.004, 0.9
 ALWAYS_BUSY = 0.96  # a job that computes for more does not begin to share even if it has spare ranks
@@ -70,6 +72,9 @@ class Adaptive:
         if before and before.iterations and load.wall_s > before.wall_s and load.work_s:  # a rollback lowers totals
             self._trend.add(before, load, situation.limits.stretch)
             self._recent.add(before, load, situation.limits.stretch)
+            if self._recent.allowed_s and self._recent.need > LEAP * self._trend.need:
+                self._trend = copy.copy(self._recent)
+                self._trend.memory_s = TREND_S
         memory = situation.memory_share(load, load.size) if load.size else 1.0
         if load.calibrating or load.samples < FIRST_SAMPLES or load.wall_s < FIRST_S:
             advice = Recommendation(situation.clamp(situation.limits.workers), "measuring at fixed size")

@@ -39,7 +39,6 @@ LEVEL_EVERY_S = 3.0
 LEAST_CHANGE = 0.1  # of a job's need, for that to be recorded anew
 MOST_RECORDED = 50  # such changes in one pass, since each is a write to the record store
 MOST_LENDERS = 200  # jobs that begin to share in one pass, for the same reason
-CROWDED_FILL = 1.2  # a machine is added for a job on one that stays this full, if no other has room for a worker
 SHORT_FILL = 1.1  # a job whose machines are this much fuller than they should be is listed as waiting
 
 
@@ -119,8 +118,10 @@ class Allocator:
             plan.loads = occupancy.loads(tenants)
 
         held_back: set[str] = set()
-        crowded = {m for m, cores in occupancy.cores.items() if occupancy.planned[m] > CROWDED_FILL * cores}
+        crowded = occupancy.crowded()
         for tenant in (tenant for tenant in tenants if tenant.workers):
+            if tenant.demand.stage is Stage.RUNNING and tenant.workers == tenant.demand.members:
+                tenant.reasons.clear()  # its moves have cancelled out
             is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant, ledger.machines))
             _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
             if not is_whole and (missing := _shortfall(tenant, occupancy)) is not None:

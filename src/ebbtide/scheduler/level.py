@@ -36,6 +36,7 @@ class Leveller:
         self._now, self._occupancy, self._history, self._costs = supply.now, occupancy, history, costs
         self._has_surplus, self._slow = has_surplus, supply.slow
         self._shunned = supply.last_resort  # those that are not slow may still relieve an overfull machine
+        self._crowded = occupancy.crowded()
         self._residents: dict[str, list[Tenant]] = {}  # that may make room for a job that spreads
 
     def run(self, tenants: Sequence[Tenant]) -> Work[None]:
@@ -59,10 +60,14 @@ class Leveller:
         return self._history.still_s(self._now, tenant.demand)
 
     def _may_relieve(self, tenant: Tenant) -> bool:
-        """Whether it may be moved off an overfull machine. If it is behind, the pause may cost more than the wait."""
+        """Whether it may be moved off an overfull machine. If it is behind, the pause may cost more than the wait.
+
+        It leaves a crowded one at once, unless the whole pool is short: it would then move again for each new machine.
+        """
         is_rested = self._still_s(tenant) >= URGENT_STILL_S
         is_free = tenant.awaits_whole_cores or self._history.affordable(self._now, tenant.demand, URGENT_PAUSES)
-        return is_rested and is_free
+        is_crowded = not self._crowded.isdisjoint(tenant.workers)
+        return (is_rested and is_free) or (is_crowded and self._occupancy.free(tenant.demand.arithmetic) >= -ROUNDING)
 
     def _may_level(self, tenant: Tenant) -> bool:
         """Whether it may be moved for idle time alone."""

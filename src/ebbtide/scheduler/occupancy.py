@@ -23,6 +23,7 @@ from ebbtide.scheduler.tenant import Tenant
 from ebbtide.scheduler.vacancies import Room, RoomIndex, Vacancies
 
 SQUEEZED = 0.75  # of their room is left to sharing jobs, where workers must go somewhere at once
+CROWDED_FILL = 1.2  # a machine this full is relieved at once, by a new one if no other has room for a worker
 MOST_OF_A_MACHINE = 1 / 3  # that a spread job should take, at its fixed size
 
 Cores = defaultdict[str, float]  # by machine
@@ -173,6 +174,9 @@ class Occupancy:
     def spare(self, machine: str) -> float:
         """The cores that stand idle there, as far as they are not planned for. Negative if it is overfull."""
         return self.unplanned(machine) - max(self.used[machine] - self.shared[machine], 0.0)
+
+    def crowded(self) -> set[str]:
+        return {machine for machine, cores in self.cores.items() if self.planned[machine] > CROWDED_FILL * cores}
 
     def appeal(self, tenant: Tenant, machine: str) -> float:
         """How good a machine is for one more worker of a spread job. It would rather not be on yet another."""
