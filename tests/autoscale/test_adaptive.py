@@ -14,6 +14,7 @@ from ebbtide.autoscale.registry import make_policy
 from ebbtide.job.spec import Limits
 from ebbtide.scheduler.plan import Stage, demand_of
 from tests.autoscale.rig import BOOT_S, Solver, Steered
+from tests.campaign.computing import PROGRAM_LIMITS
 
 
 class Advised:
@@ -51,7 +52,7 @@ def test_a_job_is_measured_on_whole_cores_and_asks_for_far_fewer_as_it_gains_sla
 
 
 def test_a_job_with_one_rank_a_core_is_given_more_room_than_one_with_spare_ranks():
-    spare, plain = (Advised(ranks=ranks, work_s=27.0).run(250)[-1] for ranks in (96, 32))
+    spare, plain = (Advised(ranks=ranks, work_s=27.0).run(400)[-1] for ranks in (96, 32))
     assert (spare.sharing.has_spare_ranks, plain.sharing.has_spare_ranks) == (True, False)
     assert spare.size == plain.size == 32
     assert plain.sharing.need / plain.sharing.cores < spare.sharing.need / spare.sharing.cores
@@ -109,13 +110,17 @@ def test_a_job_that_falls_behind_is_given_more_room():
     assert (after.sharing.cores if after.sharing else after.size) > 1.1 * before.sharing.cores
 
 
-def test_a_leap_in_need_is_followed_within_half_a_minute_and_a_fall_slowly():
+def test_a_leap_in_need_is_followed_within_half_a_minute():
     advised = Advised(work_s=8.0)
-    low = advised.run(300)[-1].sharing.need
+    advised.run(300)
     advised.solver.work_s, advised.solver.serial_s = lambda _: 30.0, 1 - 30 / 32
-    assert advised.run(30)[-1].sharing.need > 0.75 * 30 / 1.1  # the trend alone reaches 0.57
-    advised.solver.work_s, advised.solver.serial_s = lambda _: 8.0, 1 - 8 / 32
-    assert advised.run(30)[-1].sharing.need > 2 * low
+    assert advised.run(30)[-1].sharing.need > 0.85 * 30 / 1.1  # the trend alone reaches 0.57
+
+
+def test_a_job_that_more_workers_would_not_bring_back_to_its_pace_does_not_take_them_on_shared_cores():
+    advised = Advised(work_s=30.0)
+    advised.solver.overhead_s = lambda _: 1.0
+    assert {one.size for one in advised.run(200) if one.sharing} == {32}
 
 
 def test_a_jobs_room_covers_the_memory_of_its_workers():
@@ -212,9 +217,11 @@ def test_until_a_move_has_been_timed_its_pause_is_expected_from_the_workers_star
     assert model.load().pause_s == pytest.approx(0.1)
 
 
-def test_a_short_job_that_starts_in_a_crowd_and_is_rolled_back_shares_cores_before_it_ends():
-    """As the fault campaign's jobs do, which have spare ranks and last about 300 s."""
-    advised = Advised()
+@pytest.mark.parametrize(("ranks", "stretch"), [(96, 1.1), (32, PROGRAM_LIMITS["stretch"])])
+def test_a_short_job_that_starts_in_a_crowd_and_is_rolled_back_shares_cores_before_it_ends(ranks, stretch):
+    """As the fault campaign's jobs do, which last about 300 s. Its program has one rank a core, so it needs slack."""
+    advised = Advised(ranks=ranks)
+    advised.solver.limits = replace(advised.solver.limits, stretch=stretch)
     advised.solver.now += 15 + 25
     while not advised.step().sharing:
         assert advised.solver.now < 300

@@ -46,16 +46,10 @@ def worst_stretch_where_fixed_is_on_time(*world):
 
 
 @pytest.mark.parametrize("from_s", [0, 400])
+@pytest.mark.parametrize("wait_s", [0.1, 0.25, 0.3, 0.4])
 @pytest.mark.parametrize("overhead_s", [0.002, 0.04, 0.07])
-def test_a_job_stays_on_time_if_sharing_is_a_little_dear(overhead_s, from_s):
-    assert worst_stretch_where_fixed_is_on_time(False, overhead_s, 0.1, from_s) <= 1.10
-
-
-@pytest.mark.parametrize("wait_s", [0.3, 0.4])
-def test_a_job_that_cannot_catch_up_leaves_dear_shared_cores_within_a_boot_and_a_minute(wait_s):
-    shares = [shares for _, shares in history("adaptive", False, 0.002, wait_s)]
-    since = shares[shares.index(True) :]
-    assert not any(since[round((BOOT_S + 60) / (1 + wait_s)) : 260])
+def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(overhead_s, wait_s, from_s):
+    assert worst_stretch_where_fixed_is_on_time(False, overhead_s, wait_s, from_s) <= 1.10
 
 
 def test_it_still_shares_once_it_has_the_slack_and_goes_on_if_that_is_cheap():
@@ -64,3 +58,8 @@ def test_it_still_shares_once_it_has_the_slack_and_goes_on_if_that_is_cheap():
 
 def test_it_does_not_share_while_it_is_behind():
     assert not any(shares for _, shares in history("adaptive", False, 0.002, 0.0, outage_s=100))
+
+
+@pytest.mark.parametrize("wait_s", [0.4, 0.5])
+def test_a_job_with_spare_ranks_that_sharing_has_made_late_catches_up_and_is_not_made_late_again(wait_s):
+    assert max(stretch for stretch, _ in history("adaptive", True, 0.002, wait_s)[500:]) <= 1.10

@@ -10,7 +10,7 @@ from tests.campaign.programs import ProgramPlan
 NAME_PREFIX = "computing-"
 # These jobs compete for the host's processors with the whole campaign, and one that keeps losing time stops sharing.
 # On whole cores, so much slack would shrink them to one worker, so they must also stay wide.
-PROGRAM_LIMITS = {"stretch": 8.0, "workers": 4, "min_workers": 4}  # with spare ranks it needs no slack to share
+PROGRAM_LIMITS = {"stretch": 8.0, "min_workers": 4}
 PYTHON_LIMITS = {"stretch": 4.0, "min_workers": 6}
 TERMS = 500_000  # take about 5 ms to sum
 

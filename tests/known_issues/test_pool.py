@@ -1,6 +1,5 @@
 """Known issues of the allocator, the baseline and the simulator."""
 
-from itertools import product
 from pathlib import Path
 
 import numpy as np
@@ -10,7 +9,7 @@ from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_adaptive_fleets import stretches_in_a_drought
-from tests.autoscale.test_dear_sharing import history, worst_stretch_where_fixed_is_on_time
+from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
@@ -49,18 +48,6 @@ def test_a_job_whose_messages_cost_a_quarter_more_than_under_mpi_ends_within_its
 @pytest.mark.xfail(reason="a job that more workers should speed up tries sharing before it has slack", strict=True)
 def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_first_shared_cores_are_slow():
     assert worst_stretch_where_fixed_is_on_time(True, 0.04, 0.4) <= 1.10
-
-
-@pytest.mark.xfail(reason="a job shares before it has the slack to wait for whole cores again", strict=True)
-@pytest.mark.parametrize(("overhead_s", "wait_s"), list(product([0.002, 0.04, 0.07], [0.25, 0.4])))
-def test_a_job_with_one_rank_a_core_is_on_time_whenever_it_would_be_under_fixed(overhead_s, wait_s):
-    assert max(worst_stretch_where_fixed_is_on_time(False, overhead_s, wait_s, from_s) for from_s in (0, 400)) <= 1.10
-
-
-@pytest.mark.xfail(reason="a job with spare ranks answers waits only by asking for more room", strict=True)
-@pytest.mark.parametrize("wait_s", [0.4, 0.5])
-def test_a_job_with_spare_ranks_that_sharing_has_made_late_catches_up_and_is_not_made_late_again(wait_s):
-    assert max(stretch for stretch, _ in history("adaptive", True, 0.002, wait_s)[500:]) <= 1.10
 
 
 @pytest.mark.xfail(reason="shared cores go by slack, and no job is sure of those that it had", strict=True)

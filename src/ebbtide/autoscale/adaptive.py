@@ -21,7 +21,7 @@ from ebbtide.model.load import Load
 FIRST_SAMPLES = 4  # at fixed size, before anything is decided,
 FIRST_S = 15.0  # and for this long
 TREND_S, RECENT_S = 60.0, 15.0  # the memories of the moving averages
-LEAP = 1.15  # a recent need of so many times the trend's is no noise, so the trend forgets all that came before it
+LEAP = 1.15  # a recent need of so many times the trend's is no noise
 # A tight job waits more often than this, in real seconds, or computes for more than this part of its time.
 LEAST_WAIT_GAP_S, MOST_BUSY = 0.004, 0.9
 ALWAYS_BUSY = 0.96  # a job that computes for more does not begin to share even if it has spare ranks
@@ -32,10 +32,12 @@ NETWORK_BYTES_PER_S = 3e8  # what one core can encrypt and send, and receive and
 # nothing as its slack comes to last for a boot.
 RESERVE = 0.95
 BEHIND_S = 15.0  # a job with spare ranks that is further behind takes more workers
-SHARES_FROM_S = 15.0  # any other job begins to share only with this much slack, in case that proves dear
+# Any other job begins to share only with the slack to lose this part of its time until it had whole cores again.
+# So does a job with spare ranks that has lost time by sharing before.
+RISKED_PART = 0.3
 # A pool that admits by load takes the risk of a leap, since no machine would come. Its jobs lend more, and sooner.
 RESERVE_BY_LOAD, SHARES_BY_LOAD_FROM_S = 0.75, -30.0
-# A job that cannot catch up soon stops sharing if it takes this many times its allowed time, though it has room.
+# A job soon stops sharing if it takes this many times its allowed time without its pauses, though it has room.
 DEAR, DEAR_FOR_S = 1.15, 20.0
 RETRY_S = 300.0  # a job that has lost time by sharing tries again after this long, and then twice as long each time,
 RETRY_GAP_S = 0.02  # unless it waits more often than this, which explains the loss
@@ -63,6 +65,7 @@ class Adaptive:
     _recent: MovingAverage = field(default_factory=lambda: MovingAverage(RECENT_S), init=False)
     _whole_cores: WholeCores = field(default_factory=WholeCores, init=False)
     _seen: Load | None = field(default=None, init=False)
+    _is_leaping: bool = field(default=False, init=False)
     _losing_since: float = field(default=math.inf, init=False)
     _whole_until: float = field(default=-math.inf, init=False)
     _retry_s: float = field(default=RETRY_S, init=False)
@@ -70,11 +73,7 @@ class Adaptive:
     def decide(self, load: Load, situation: Situation) -> Recommendation:
         before, self._seen = self._seen, load
         if before and before.iterations and load.wall_s > before.wall_s and load.work_s:  # a rollback lowers totals
-            self._trend.add(before, load, situation.limits.stretch)
-            self._recent.add(before, load, situation.limits.stretch)
-            if self._recent.allowed_s and self._recent.need > LEAP * self._trend.need:
-                self._trend = copy.copy(self._recent)
-                self._trend.memory_s = TREND_S
+            self._average(before, load, situation.limits.stretch)
         memory = situation.memory_share(load, load.size) if load.size else 1.0
         if load.calibrating or load.samples < FIRST_SAMPLES or load.wall_s < FIRST_S:
             advice = Recommendation(situation.clamp(situation.limits.workers), "measuring at fixed size")
@@ -89,6 +88,16 @@ class Adaptive:
         known = {"slack_s": situation.slack_s(load), "pause_s": load.pause_s, "avoid": load.slow_machines}
         return structs.replace(advice, memory_share=memory, probes_s=load.probes_s, **known)
 
+    def _average(self, before: Load, load: Load, stretch: float) -> None:
+        """After a leap, the trend is the recent average for as long as that goes on rising."""
+        self._trend.add(before, load, stretch)
+        self._recent.add(before, load, stretch)
+        leap = 1.0 if self._is_leaping else LEAP
+        self._is_leaping = self._recent.allowed_s > 0 and self._recent.need > leap * self._trend.need
+        if self._is_leaping:
+            self._trend = copy.copy(self._recent)
+            self._trend.memory_s = TREND_S
+
     def _why_whole(self, load: Load, situation: Situation) -> str | None:
         """What keeps the job from sharing cores, if anything."""
         if not (self.lend and situation.may_lend):
@@ -99,10 +108,11 @@ class Adaptive:
         if self._loses_by_sharing(load, situation):
             return "it has lost time on shared cores"
         is_nearly_tight = self._gap_s(load, situation) < 2 * LEAST_WAIT_GAP_S  # so sharing is likely to prove dear
-        from_s = situation.boot_s + NOTICE_S if is_nearly_tight else SHARES_FROM_S
+        from_s = (situation.boot_s + NOTICE_S) * (1.0 if is_nearly_tight else RISKED_PART)
         from_s = SHARES_BY_LOAD_FROM_S if situation.admit_by_load else from_s
-        if situation.need is None and not situation.has_spare_ranks and situation.slack_s(load) < from_s:
-            return f"it could not make up for waits for cores, so it lends them only from {from_s:g} s of slack"
+        can_catch_up = situation.has_spare_ranks and self._whole_until == -math.inf
+        if situation.need is None and not can_catch_up and situation.slack_s(load) < from_s:
+            return f"it could not make up for waits for cores, so it lends them only from {from_s:.0f} s of slack"
         return None
 
     def _loses_by_sharing(self, load: Load, situation: Situation) -> bool:
@@ -111,15 +121,15 @@ class Adaptive:
         It is slow to conclude that. Its whole cores are lost to its neighbours, which may then lose time too.
         """
         recent, now, slack_s, machines = self._recent, situation.now, situation.slack_s(load), situation.machines_load
-        is_dear = recent.wall_s > DEAR * recent.allowed_s and not (machines and machines.load > machines.upper)
-        is_urgent = is_dear and not situation.has_spare_ranks
+        is_overloaded = machines and machines.load > machines.upper
+        is_dear = recent.wall_s - recent.lost_s > DEAR * recent.allowed_s and not is_overloaded
         wait_s = situation.boot_s + NOTICE_S
-        patience_s = DEAR_FOR_S if is_urgent else wait_s
+        patience_s = DEAR_FOR_S if is_dear else wait_s
         loss = 0.0 if situation.has_spare_ranks else max(1 - recent.allowed_s / recent.wall_s, 0.0)
-        least_s = loss * (patience_s + situation.boot_s)  # what it would lose until it had whole cores
+        least_s = loss * (patience_s + wait_s)  # what it would lose until it had whole cores
         is_losing = situation.need is not None and slack_s < least_s and (recent.is_behind or self._trend.is_behind)
         may_grow = situation.has_spare_ranks and situation.size < situation.clamp(situation.limits.workers + 1)
-        is_losing &= not (may_grow and slack_s > -2 * BEHIND_S)  # it tries more workers first
+        is_losing &= is_dear or not (may_grow and slack_s > -2 * BEHIND_S)  # it tries more workers first
         self._losing_since = min(self._losing_since, now) if is_losing and now >= self._whole_until else math.inf
         if now - self._losing_since > patience_s:
             self._whole_until, self._retry_s = now + self._retry_s, 2 * self._retry_s
@@ -134,8 +144,10 @@ class Adaptive:
         is_packed = self._crossing_part(load, situation) > MOST_CROSSING
         # A worker's ranks may run on several cores at once, but room is given for no more than one.
         has_grown = situation.size > fixed
-        is_behind = slack_s < (BEHIND_S if has_grown else -BEHIND_S) and (has_grown or need > fixed / MOST_CORES)
-        grows = is_behind and situation.has_spare_ranks and not is_packed
+        would_keep_pace = self._recent.wall_s < MOST_CORES * self._recent.allowed_s  # with the further workers
+        would_gain = has_grown or (need > fixed / MOST_CORES and would_keep_pace)
+        is_behind = slack_s < (BEHIND_S if has_grown else -BEHIND_S)
+        grows = is_behind and would_gain and situation.has_spare_ranks and not is_packed
         size = max(situation.clamp(math.ceil(MOST_CORES * fixed) if grows else fixed), situation.memory_floor(load))
         least = situation.memory_share(load, size)
         cores = min(max(cores, least * size), size)
