@@ -16,6 +16,7 @@ from ebbtide.scheduler.plan import ROUNDING, Plan, Stage
 from ebbtide.scheduler.supply import Supply, slots_of
 
 PATIENCE_S = 20.0  # if jobs wait this long though the cores are there, those are too scattered, and a machine is added
+NOISE_PART = 0.01  # of the shared cores: a smaller shortfall launches no machine, unless a job waits or spares are kept
 WITHDRAW_AFTER_S = 10.0  # a place in the cloud's queue costs nothing, so it is not given up for a brief dip in demand
 
 
@@ -137,7 +138,7 @@ class Provisioner:
         awaited = max(queued, stranded, slots * bool(self._adding_for))
         self._withdraw(plan, supply, min(surplus, supply.coming - awaited))
 
-        is_short = missing > 0
+        is_short = missing > (0 if queued or held_back or need.spare else NOISE_PART * need.shared)
         is_explained = supply.coming or supply.may_gain_room or is_short
         waiting = [*held_back, *[None] * bool(queued)]
         blocked = [] if is_explained or need.match.mixed else waiting
