@@ -40,3 +40,13 @@ The number of ranks is never taken from a host file or a count of cores. Unknown
 | Snakemake, with the wrappers on `PATH` and three steps at once | All were right, with a shadow folder each and in one folder. Nextflow was not tried. |
 
 One run of the first was spoilt by an upgrade of the checkout under it. Its launcher failed after the job had completed, and the script was stopped, where it would have gone on without that job's files.
+
+## As built for 0.6.0: the launchers' flags
+
+| | `mpirun`, `mpiexec` | `srun` |
+| --- | --- | --- |
+| Followed | `-n`, `-np`, `-ppn`, `-npernode`, `-x`, `-genv`, `-env`, `-wdir`, `--mca` | `-n`, `-N`, `--ntasks-per-node`, `-c`, `-J`, `-t`, `-D`, `--export=ALL,...` |
+| Ignored, since they only place ranks or choose a network | `--bind-to`, `--map-by`, `--oversubscribe`, `--hostfile`, `-hosts`, `--mca btl` and the like | `--mpi`, `--cpu-bind`, `--distribution`, `--exclusive`, `--mem`, `-K`, `-u` and the like |
+| Refused by name | Those that label or redirect streams, withhold variables, or start several programs; and any that the [table](../src/ebbtide/cli/batch/flags.py) lacks | The same |
+
+The number of ranks decides a program's bits, so it is never guessed. Give `-n` where a real launcher would count cores, or the lines of a host file.

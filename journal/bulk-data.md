@@ -80,3 +80,44 @@ make a large value too. It pauses once the store is in trouble, since the worker
 The third was written before the first was deleted, so it never fitted, and each failed attempt left objects behind. A
 full store now has an error of its own. On hearing it the controller gives up the older checkpoint, and an attempt that
 fails for lack of room deletes what it wrote.
+
+## As built for 0.6.0: fetching
+
+All but the result can be fetched from any job that has a checkpoint, even while it runs. The checkpoint is kept while you read it, unless the store is full.
+
+| `ebbtide result JOB` | `Client` | gives |
+| --- | --- | --- |
+| | `result(job)` | what block 0 returned |
+| `--array NAME` | `array(job, name, iteration, region)` | an array, by default the last of that name |
+| `--arrays` | `arrays(job, iterations)` | each array's shape, dtype and iterations |
+| `--outputs` | `outputs(job, iterations)` | the emitted values, with their iterations and blocks |
+| `--block N` | `state(job, block)` | a block's state |
+| `--files FOLDER` | `files(job)`, `save_files(job, folder)` | the files that it wrote |
+| `--iterations 20:60:2` | a `range`, `slice` or number | only those iterations |
+| `--save FILE` | `save(job, path, array=, outputs=, block=, iterations=)` | a `.npy`, `.npz` or `.h5` file, streamed; or `.json` |
+
+In `.npz` and `.h5`, each key of a dict becomes an array. `--outputs` gives `iteration`, `block` and `value`. A range of
+iterations adds a first axis to an array, and `NAME.iteration`. If the job returns nothing, `--save` writes the arrays that its
+`result` wrote. A value is saved exactly, or refused with the name of the part that does not fit. In JSON, bytes are
+hexadecimal, a complex number is `{"real", "imag"}`, and `nan`, `inf` and times are text.
+
+## As built for 0.6.0: saving over a file
+
+After an interrupt or a full disk, the file is the old one or the whole new one. The draft, `.NAME.partial`, is written beside
+it, so there must be room for both. The file keeps its mode and links, and an HDF5 file keeps its other datasets. A save into HDF5 is refused
+if another program has the file open for writing, or writes to it meanwhile. On a file system without leases, such as NFS, a writer that
+has crashed still counts, until you run `h5clear -s`.
+
+A file with other hard links is overwritten in place from the finished draft, by a process that outlives the command. After a power
+cut just then, the new contents are in `.NAME.partial.whole`, and the next save says so.
+
+## As built for 0.6.0: limits
+
+- A worker waits while it stores a value of 32 MiB or more, or while over 128 MiB are on their way (16 MiB from one block).
+  So a job with much output pauses while the store is down.
+- A client's data passes through the leading controller, unless the store is a folder on the client's host.
+- A job's inputs and shipped files may come to 750 GiB, and must not change during the upload. An upload that is cut off starts
+  again.
+- `gather`, `emit` and `result` work at any size, but hold the value in one block's memory. Printing, `.json` and the client's
+  calls other than `save` hold what they fetch in memory.
+- Output that a rollback undid stays in the store until the job is deleted, or the store is full.

@@ -221,7 +221,7 @@ to 4 half-way. That move's pause rose from 13 ms (0 to 14) to 135 ms (106 to 146
 The fixes from 4e806e6 to 0d8d4be added nothing that three runs each could show: the whole command took 24.3 s (22.4 to 24.6), and then 22.7 s (21.9 to 28.2).
 
 Simulated bills rose by 0.2 to 0.5%, and by [0.6 to 4.5% more](bugs/h10-declined-moves-overbook.md) for safe swaps.
-The [changelog](../CHANGELOG.md#050) gives the room that the stores now take.
+The [upgrade page](../UPGRADING.md#050) gives the room that the stores now take.
 
 ## Fault campaigns
 

@@ -120,3 +120,29 @@ job of 120 workers was not run again.
 
 Recording all 32 blocks of a worker (128 MiB) at once stalled one iteration of `benchmarks.resize large` by 1.4-3.0 s on quiet
 machines, against 47 ms before. The recordings for a move are now spread over eight iterations. That has not been timed again.
+
+## As built for 0.6.0: variables
+
+**A block is moved and saved whole.** Its attributes, globals, open files, threads, process pools and libraries all come along.
+[A few things](../docs/limits.md#what-is-refused), such as a network connection or a GPU, cannot be saved. While a block holds one, the job runs on unmoved and unsaved, and `status` says why.
+
+`state` is the part that the digest covers, that you can fetch, and that [`--from`](../docs/jobs.md#starting-from-another-job) gives to another job. So keep your fields there.
+
+| to save memory or storage | meaning |
+| --- | --- |
+| `state_only = True`, on the job | You declare that no hook reads what an earlier one has left outside `state`, the constant and the cache. Checkpoints then hold only states and files. A restore repeats the import, the constructor, `constant` and `cache`. **A false claim gives wrong answers,** so test it with `check`. |
+| `ebbtide.shared(function, *args)` | At import or in the constructor, it computes a [value](../docs/jobs.md#values-and-variables) once on each machine. Blocks share its arrays until they write to them. The value must not depend on the block. The blocks each make the call, in turn, if it changes a variable, a setting, a generator or a file's position, or uses your compiled code or a package other than NumPy, SciPy, pandas, h5py and the plain parts of Python's library. |
+| `ebbtide.once(function, *args)` | In a hook, the call is not repeated while its arguments, the function's variables and its value stay the same. The arguments must be [values](../docs/jobs.md#values-and-variables). It is a plain call elsewhere, and if `pickle` refuses the value, unless that is a file to write, a connection, a lock or a SciPy factorisation. A value that holds or views an argument is made anew for another object. Besides each function's newest value, and files to write, a block keeps 16 MiB of values that its last step has not used. |
+| `ebbtide.scratch(shape, dtype=float, order="C")` | An array of zeros, as from `numpy.zeros`. Pages that are still all zeros are not saved. |
+
+## As built for 0.6.0: on a worker
+
+| | in a block |
+| --- | --- |
+| `__main__` | Is the job's script, but its `if __name__ == "__main__":` block does not run. |
+| `sys.argv`, standard input | Are empty, but for the file's name. Pass parameters with `-p`. |
+| working directory | Is a copy of the shipped files. New files are [stored with the job](../docs/files.md), after `atexit` handlers have run. |
+| temporary files | `tempfile` and `TMPDIR` name the block's own folder. |
+| child programs | End with the block, daemons included. One that starts MPI gets a world of its own. |
+| NumPy | Is imported before your file, with BLAS and OpenMP on [the job's threads](../docs/programs.md#threads-and-memory): one by default. |
+| what you print | Reaches [`ebbtide logs`](../docs/managing.md). |

@@ -58,3 +58,28 @@ Open MPI starts and ends PMIx more than once, so the calls are counted. And `MPI
   forms are wrapped that can fall back on the older ones. So mpi4py's `Alltoallv` and its like are not counted as collectives.
 - A probe of `MPI_COMM_SELF` makes no progress in MPICH. A rank that was held at a collective's door in that way hung a peer's `MPI_Get`.
 - Open MPI 4.1 hangs if `MPI_Mrecv` takes a synchronous send. That is a fault of its `cm` layer, which [we no longer use](bugs/open-mpi-sends-wrong-cells.md).
+
+## As built for 0.6.0: a Python job's calls
+
+A block's messages go straight to the library, and its waits keep the job's own MPI requests moving. These calls are the fastest, since C makes them:
+
+- `Isend` and `Irecv` of an `ndarray` of numbers in C order;
+- `allreduce` of one float, by `sum`, `min` or `max`.
+
+Blocks that share a core evict each other's caches. So their worker asks the kernel for longer time slices, which Linux grants from 6.12 on. A block whose heap
+grows by 4 MiB gets huge pages for it: at once from Linux 6.1 on, and otherwise gradually. Each is worth [up to a fifth](cold-caches.md) of the time of a solver that is bound by memory.
+
+## As built for 0.6.0: what programs can use
+
+| | |
+| --- | --- |
+| MPICH | A program built against any shared MPICH runs on the `mpich` package's, unless its `RPATH` names another. Fortran also needs its own MPICH's Fortran library on each machine. |
+| Open MPI 4.1 and 5.0 | It must be installed on each machine, with its support for libfabric. One-sided calls work only in 4.1, and there not with `MPI_THREAD_MULTIPLE`. A send of over 64 KiB waits for its receive, as between machines under `mpiexec`. |
+| Not supported | `MPI_Comm_spawn`, `MPI_Lookup_name` of another rank's name, and an MPI that does not load libfabric as a shared library. The job fails, and says why. |
+
+Each rank is a node of its own, also for `MPI_COMM_TYPE_SHARED`. So sums have the bits of `mpiexec` with one rank on each node, at every placement.
+MPI-IO's shared file pointer is a hidden file, which exists only while the program uses that pointer. It lies beside the opened file; under Open MPI,
+in the working directory if that folder cannot be written.
+Links need OpenSSL's `libcrypto`: the one that Python's `ssl` uses, or else `libcrypto.so.3`.
+
+[Performance](../docs/performance.md#messages) gives its speed.

@@ -31,3 +31,18 @@ chooses what is shipped, with the links on the way to it. The journal, the check
 
 The folder's present contents are shipped, even if the job only adds to it. A scratch folder with a year of results is over the limit, and the answer is a subfolder for
 this job, or an ignore file. The walk stops at the limit, so that answer comes at once.
+
+## As built for 0.6.0: further folders
+
+A job that changes a folder outside its directory needs `--own FOLDER` on `run` or `submit`, or `own` in its job file. That folder is shipped,
+saved, rolled back and synced like the directory. The job finds its copy at the usual path, whether absolute, relative or through the links in `FOLDER`.
+
+```console
+$ ebbtide run -n 8 --own /scratch/me/results -- ./solver /scratch/me/results
+```
+
+- It must exist, and its present files go with the job. They count towards the [limits on what is shipped](../docs/files.md#what-is-shipped), less what its own `.ebbtideignore` lists.
+- It may hold the job's directory, as with `--own ..`, or overlap other such folders.
+- A cluster's folders are refused, and so are the system's, such as `/usr`, `/etc` and `/dev`.
+- Others see the job's changes only once they are synced. Two jobs that own one folder each have a copy.
+- `--from` needs the same `--own`, and the new job's code in the same folder.

@@ -77,3 +77,37 @@ What they found:
 
 One roster with 1,000 stand-in hosts, over TLS on loopback, in three runs: claiming all took 224 to 236 ms, a listing 10 to 17 ms, and ending all 87 to 123 ms.
 Their reports took 2% of a core. With 3 hosts, a launch took 13 ms and a listing 1 ms.
+
+## As built for 0.6.0: seeing them
+
+`ebbtide hosts` lists every host, with its size, mode and processor class.
+
+| State | The host |
+| --- | --- |
+| `free` | runs nothing but `join`, and costs nothing. |
+| `held` | runs a machine, which `ebbtide machines` lists and `ebbtide cost` counts by the started minute. |
+| `leaving`, `left` | has had SIGTERM. |
+| `silent` | has not reported for 5 s. It is forgotten after a day, unless it is cordoned. |
+| `unfit` | takes no work, for the reason shown. |
+
+## As built for 0.6.0: taking a host out
+
+| To | Do |
+| --- | --- |
+| reboot or upgrade it | Stop `join` with SIGTERM, Ctrl-C or `systemctl stop`. It exits once its jobs have moved away, with no rollback. |
+| keep jobs off it | `ebbtide cordon HOST --reason "bad fan" --wait`. Its jobs move away. The cordon is in the cluster's records, so it outlasts restarts and reinstalls. |
+| use it again | `ebbtide uncordon HOST`. |
+
+A worker with [several slots](../docs/programs.md#threads-and-memory) needs them on one host. If no other host has room, a job stays on a cordoned host until one has. After SIGTERM, it gives up its workers there late in the notice,
+down to its `min_workers`. A job that still cannot leave saves, and `join` waits on. A second Ctrl-C or SIGKILL then rolls the job back to
+its last checkpoint. The unit sends SIGKILL 30 s after the notice.
+
+## As built for 0.6.0: when a part fails
+
+| Failure | What happens |
+| --- | --- |
+| A host or its `join` is killed, or the host is paused or cut off for over 5 s | Its jobs roll back, and go on elsewhere. When it returns, what it still runs is ended, and it is free again. |
+| A host returns with an old or empty disk | Nothing more. It clears its scratch folder at each start. |
+| A host's machine does not come up | Other hosts are tried first from then on. |
+| One roster is down or cut off | Nothing. Each host reports to all of them. |
+| Every roster is down | Jobs run on, and can move between the hosts that are held. No further host is taken. |

@@ -22,3 +22,21 @@ Each rank repeats the import and the constructor, and gets what the caller has c
 Restoring 0.5.0's variables in full needs most of its 22,000 lines. But its pickles mark what had changed. A prototype of 99 lines restored plain attributes, globals, arrays and NumPy's generator: of 120 jobs
 it resumed 38, refused 82, and got none wrong. `rank/older_variables.py` does the same, and imports nothing that the pickles name. Anything else repeats from `setup`, and so does any job of 0.4.0 or before,
 whose formats leave variables out without a trace.
+
+## As built for 0.6.0: starting from another job
+
+```text
+ebbtide submit mended.py:Solve -p tolerance=1e-9 --from JOB
+```
+
+New processes get the other job's newest saved states, iteration number and files, in place of `setup`, and nothing else. The new job must have as many
+blocks. It gets a copy, so you may delete the other.
+
+- **Parameters** are kept unless you set them, or the new class does not take them. `constant` and `cache` are called afresh.
+- **[Variables](../docs/jobs.md#values-and-variables)** are not taken. If the other job had changed attributes, globals or its cache, the new one fails and names them. If
+  the states are enough, give `--variables new`. A job that 0.5.0 or earlier saved always needs it. As with any restart file, what an installed package has kept is neither taken nor noticed.
+- **Files** are as they were before `result` ran, and take the place of shipped files. They are there before the constructor runs, and nothing is merged.
+  So open a file with `"a"` to go on in it: `"w"` empties it. The same holds when a `state_only` job is restored.
+  If the other job was stopped, a file lacks what a library still held in its buffer, as after a kill. So close gzip and Fortran files in each step.
+- **If the other job had taken its last step,** the new one only computes the result, unless the other completed with different
+  parameters. `--keep-iterating` and `--result-only` override that.

@@ -77,3 +77,29 @@ ended on `stopAt writeNow`. Its log showed both re-readings, and the sync kept n
 
 **Not measured: a network file system.** The test host's kernel has neither NFS nor loadable modules. So the undo journal's cost there is still unknown, and so is
 whether opening each edited folder is enough to make other hosts see the new file at once.
+
+## As built for 0.6.0: naming files
+
+| FILE is | its name in the job |
+| --- | --- |
+| in the folder that the job was submitted from | its place there, wherever you run the command |
+| in a [folder that the job owns](../docs/files.md#what-comes-back), or the [file that it has stopped for](../docs/files.md#what-is-shipped) | its own path |
+| any other relative path, as on another computer | the path as you typed it, from the job's directory |
+| anything else | what you give with `--as NAME` |
+
+A folder stands for all the files in it. Missing folders are made. `put` removes nothing, and refuses a cluster's own files.
+
+## As built for 0.6.0: when the job gets them
+
+| the job is | it takes the edit |
+| --- | --- |
+| a running program | within about two seconds. No save is needed. |
+| a running Python job | between two steps: after the next one at the latest. |
+| queued, suspended, failed or cancelled | when it starts or is resumed, before any rank runs. |
+| completed | never, and `put` refuses. An edit that the job's end overtakes shows as too late. |
+
+All ranks stand still while the files are replaced, so they all get the whole edit at once, also with `--folders each`. They wait for as long as
+the files take to come from the checkpoint store.
+
+Each file is replaced by a rename, as by an editor: a rank that has the old one open or mapped keeps that. The new file has your permissions, and
+the present time or one 11 s after the old file's, whichever is later. OpenFOAM ignores a smaller step (`fileModificationSkew`).

@@ -50,3 +50,19 @@ them would make `down` depend on the stores, which may be the very reason that i
 **Conda's Python has no `os.pidfd_open`, nor `os.memfd_create`.** It is built for old systems, and on it no job could
 start: the first run of the suite there failed in every test that needs a cluster. `linux.py` now makes those calls
 through the C library, on every Python, so there is still one path to test.
+
+## As built for 0.6.0: the directory
+
+It is private to its owner, and cannot be moved. `down --erase` deletes these entries, and the cluster's own folder in `stores.shared`. It names
+what it leaves: `stores.checkpoints`, a bucket, a store member's volume, other hosts' copies of the directory, the target of a link, or a `checkpoints/` that has another cluster's mark, or a job that cannot be shown to be this cluster's.
+
+| Entry | Holds |
+| --- | --- |
+| `client.json` | The controllers' addresses, the operator's token and the certificate: all that is needed on another host. [Other people](../docs/security.md#users) get their own. |
+| `join.json` | What [your own hosts](../docs/machines.md#your-own-hosts) need to join. |
+| `ca.pem` | That certificate alone, for browsers, `curl` and Prometheus. |
+| `authority.json` | The master key. |
+| `deployment.json` | The settings, the ports, and the name that tags the cluster's machines. |
+| `services/NAME/` | One service's settings, credentials, systemd unit, `log` and data. |
+| `records/`, `checkpoints/` | The embedded stores. |
+| `job-directories/` | Running jobs' shared directories, unless `stores.shared` is set. |

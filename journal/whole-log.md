@@ -20,3 +20,17 @@ A leader recorded a log once a minute, while agents repeated only their last 6 h
 second. Agents now repeat 90 heartbeats, and a task's last chunk is recorded at once, since its machine may go.
 
 Greenlet blocks share their worker's pipe, so no boundary is known in their output. They only gained a remark at each gap.
+
+## As built for 0.6.0: the log
+
+What ranks print is stored with the checkpoints, byte for byte, with its rank and stream. A job that fails also stores what it printed since its last save.
+
+| Command | Prints |
+| --- | --- |
+| `ebbtide logs JOB` | All output so far, each line once. Ebbtide's own lines begin with `ebbtide: `. |
+| `ebbtide logs JOB --follow` | The same, live. It marks a rollback, after which the lines that were undone come again. |
+| `ebbtide logs JOB --follow --saved` | Each line once, when it is saved or the job has ended. |
+
+Of output that is not saved yet, the controller has the newest 224 KiB or so, and none from a machine that it cannot hear. `logs` marks what is missing until the next save.
+A machine sends up to 64 KiB a second live. With `--follow`, a rank's lines wait behind a gap until a save or a fast copy fills it, and after 30 s the log says so. Only for a job that [cannot be saved](../docs/limits.md) does it then mark the gap and go on.
+Long output goes to the store without waiting for a save. Ranks that print faster than the store takes it are held up.

@@ -9,7 +9,7 @@ from pathlib import Path
 ROOT = Path(__file__).parents[2]
 MANUAL = sorted(f"docs/{page.name}" for page in (ROOT / "docs").glob("*.md"))
 JOURNAL = sorted(f"journal/{entry.name}" for entry in (ROOT / "journal").glob("*.md"))
-PAGES = ["README.md", "CHANGELOG.md", "CONTRIBUTING.md", "tests/mutation/README.md", *MANUAL]
+PAGES = ["README.md", "CHANGELOG.md", "UPGRADING.md", "CONTRIBUTING.md", "tests/mutation/README.md", *MANUAL]
 FENCE = re.compile(r"^```(\w*)\n(.*?)^```", re.S | re.M)
 
 
