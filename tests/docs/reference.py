@@ -38,6 +38,16 @@ def commands():
                 yield from one_command(f"{name} {member_name}".strip(), member, described)
 
 
+def spelling(option):
+    names = "/".join([*option.opts, *option.secondary_opts])
+    if option.is_flag:
+        return names
+    if isinstance(option.type, click.Choice) and len(option.type.choices) <= 3:
+        return f"{names} {'|'.join(map(str, option.type.choices))}"
+    kind = option.type.name.split()[0]
+    return f"{names} {option.metavar or {'integer': 'N', 'float': 'NUMBER'}.get(kind, kind.upper())}"
+
+
 def one_command(name, command, described):
     usage = [piece for piece in command.collect_usage_pieces(click.Context(command)) if piece != "[OPTIONS]"]
     yield f"- **`{' '.join([name, *usage])}`** {first_paragraph(command.help)}"
@@ -45,10 +55,7 @@ def one_command(name, command, described):
     for option in command.params:
         if not isinstance(option, click.Option) or COMMON_OPTIONS & set(option.opts):
             continue
-        spelling = "/".join([*option.opts, *option.secondary_opts])
-        if isinstance(option.type, click.Choice) and len(option.type.choices) <= 3:
-            spelling += f" {'|'.join(map(str, option.type.choices))}"
-        entry = f"`{spelling}` {option.help or ''}".rstrip()
+        entry = f"`{spelling(option)}` {option.help or ''}".rstrip()
         if (first := described.setdefault(entry, name)) == name:
             yield f"  - {entry}"
         else:

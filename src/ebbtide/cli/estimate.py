@@ -52,7 +52,7 @@ class _SplitAtDashes(click.Command):
     type=click.IntRange(1, 1024),
     default=CloudConfig().slots_per_machine,
     show_default=True,
-    help="Of the machines that would be billed.",
+    help="The cores of each machine that would be billed.",
 )
 @click.option(
     "--duration", type=Duration(), help="The run is a short sample of a job that takes this long, such as 2h."
@@ -62,7 +62,7 @@ class _SplitAtDashes(click.Command):
     type=click.IntRange(1, RANKS_PER_WORKER),
     help="Under Ebbtide, the job will have this many ranks for each that it had. [default: 1]",
 )
-@click.option("--copies", type=click.IntRange(1, 400), default=1, help="So many of each job run at once.")
+@click.option("--copies", type=click.IntRange(1, 400), default=1, help="How many copies of each job run at once.")
 @click.option(
     "--busy",
     type=Number(min=0.01, max=1),

@@ -57,14 +57,25 @@ def _own_address(text: str) -> str:
 
 @click.command()
 @click.argument("file", metavar="JOIN.json", type=IN_FILE)
-@click.option("--name", type=HOST_NAME, default=socket.gethostname, metavar="NAME", help="[default: the host's name]")
+@click.option(
+    "--name",
+    type=HOST_NAME,
+    default=socket.gethostname,
+    metavar="NAME",
+    help="A unique name. [default: the host's name]",
+)
 @click.option("--slots", type=click.IntRange(1, MOST_SLOTS), help="The cores to offer. [default: all that it may use]")
-@click.option("--memory", type=_memory_bytes, metavar="SIZE", help="Such as 64G. [default: those cores' part of it]")
+@click.option(
+    "--memory",
+    type=_memory_bytes,
+    metavar="SIZE",
+    help="The memory to offer, such as 64G. [default: those cores' part of it]",
+)
 @click.option(
     "--address",
     type=_own_address,
     metavar="ADDRESS",
-    help="By which other hosts reach this one. [default: the one from which it reaches the controllers]",
+    help="Where other hosts reach this one. [default: the one from which it reaches the controllers]",
 )
 @click.option(
     "--scratch",

@@ -38,7 +38,10 @@ page_option = click.option("--page", type=OutFile(), help="Write a self-containe
 
 def _run_options(command: Command) -> Command:
     policy = click.option(
-        "--policy", "policies", multiple=True, help="Repeat it to compare several. [default: adaptive]"
+        "--policy",
+        "policies",
+        multiple=True,
+        help="The policy to use. Repeat it to compare several. [default: adaptive]",
     )
     report = click.option("--report", type=OutFile(), help="Write the report; with several policies, OUT-POLICY.json.")
     return workload_argument(policy(policy_options_option(report(page_option(json_option(command))))))

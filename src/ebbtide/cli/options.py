@@ -205,7 +205,7 @@ reference_iterations_option = click.option(
 priority_option = click.option(
     "--priority",
     type=click.IntRange(-MAX_PRIORITY, MAX_PRIORITY),
-    help="The highest starts first. Only an operator may go above 0, which is the default.",
+    help="The highest priority starts first. Only an operator may go above 0, which is the default.",
 )
 folders_option = click.option(
     "--folders",

@@ -29,11 +29,13 @@ if TYPE_CHECKING:
 
 
 @click.command(context_settings={"allow_interspersed_args": False})
-@click.option("-n", "-np", "--ranks", type=WORKERS, required=True, help="Its ranks, whose number never changes.")
+@click.option("-n", "-np", "--ranks", type=WORKERS, required=True, help="The number of ranks, which never changes.")
 @click.option(
-    "--workers", type=WORKERS, help="Its fixed size: the cores that you would give it without Ebbtide. [default: RANKS]"
+    "--workers",
+    type=WORKERS,
+    help="The job's fixed size: the cores that you would give it without Ebbtide. [default: RANKS]",
 )
-@click.option("--directory", metavar="FOLDER", help="Run it there, as in 'case{index}'. [default: the current one]")
+@click.option("--directory", metavar="FOLDER", help="The folder to run in, such as 'case{index}'. [default: this one]")
 @click.option("--include", multiple=True, metavar="PATH", help="Ship this even if it is ignored or large. Repeatable.")
 @job_options
 @click.option("--parsable", is_flag=True, help="Print only the job's id, and return at once.")

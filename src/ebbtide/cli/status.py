@@ -24,7 +24,11 @@ def size(job: api.JobSummary) -> str:
 
 @click.command("list")
 @click.option(
-    "--state", "states", multiple=True, type=click.Choice(get_args(api.JobState)), help="Only these. Repeatable."
+    "--state",
+    "states",
+    multiple=True,
+    type=click.Choice(get_args(api.JobState)),
+    help="Only jobs in this state. Repeatable.",
 )
 @click.option("--active", is_flag=True, help="Only jobs that have not ended.")
 @click.option(

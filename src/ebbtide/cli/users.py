@@ -51,7 +51,7 @@ def list_users(client: Client, as_json: bool) -> None:
 
 @users.command()
 @_name_argument
-@click.option("--role", type=_ROLES, default="user", show_default=True, help="A viewer can change nothing.")
+@click.option("--role", type=_ROLES, default="user", show_default=True, help="The user's role.")
 @_quota_option
 @_file_option
 @with_client
@@ -73,7 +73,7 @@ def renew(client: Client, name: str, file: Path | None) -> None:
 
 @users.command()
 @_name_argument
-@click.option("--role", type=_ROLES, help="It applies at once, to the token that they have.")
+@click.option("--role", type=_ROLES, help="The new role, which applies at once to their token.")
 @_quota_option
 @with_client
 def change(client: Client, name: str, role: api.UserRole | None, max_cores: int | None) -> None:
@@ -120,7 +120,7 @@ def _hand_over(user: api.User, file: Path) -> None:
     type=click.Choice(get_args(api.Permission), case_sensitive=False),
     default="read",
     show_default=True,
-    help="Each includes those before it.",
+    help="The right to give. Each includes those before it.",
 )
 @with_client
 def share(client: Client, job: str, user: str, allow: api.Permission) -> None:

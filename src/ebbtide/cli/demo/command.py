@@ -30,7 +30,9 @@ CANNOT_SAVE = (
 @click.option(
     "--seconds", type=Number(min=2, max=3600), default=135, show_default=True, help="About how long mpiexec takes."
 )
-@click.option("--cores", type=click.IntRange(min=2, max=32), help="The most to use. [default: 4, or all if fewer]")
+@click.option(
+    "--cores", type=click.IntRange(min=2, max=32), help="The most cores to use. [default: 4, or all if fewer]"
+)
 @json_option
 def demo(seconds: float, cores: int | None, as_json: bool) -> None:
     """Watch machines go and come as a real solver's load swings, beside mpiexec."""
