@@ -28,6 +28,9 @@ def main() -> None:
         scenarios[module].add_argument("--share", action="store_true", help="jobs share cores, instead of growing")
     scenarios[crowded].add_argument("--jobs", type=int, default=1200, help="all else follows in proportion")
     scenarios[crowded].add_argument("--crash-only", action="store_true", help="skip the queue and the preemptions")
+    scenarios[crowded].add_argument(
+        "--use", type=float, nargs=2, default=crowded.USE, help="the least and most of its fixed size that a job uses"
+    )
     scenarios[crowded].add_argument("--directory", type=Path, help="keep the logs and the history there")
     scenarios[stampede].add_argument("--speed", type=float, default=1, help="shortens boots and billing minutes")
     scenarios[load].add_argument("--steady", type=float, default=20, help="the seconds of the steady phase")
@@ -42,7 +45,7 @@ def main() -> None:
         if given.scenario == "load":
             return load.run(Path(folder), given.times, given.share, given.steady, given.takeover)
         if given.scenario == "crowded":
-            figures = crowded.run(Path(folder), given.jobs, given.crash_only)
+            figures = crowded.run(Path(folder), given.jobs, given.crash_only, given.use)
         elif given.scenario == "peak":
             figures = peak.run(Path(folder), given.jobs, given.share, not given.no_kill)
         else:

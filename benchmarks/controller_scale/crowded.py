@@ -16,11 +16,13 @@ import multiprocessing
 import os
 import random
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
+
+import numpy as np
 
 from benchmarks.common import percentiles
 from benchmarks.controller_scale.many_hosts import many_hosts
@@ -30,6 +32,7 @@ from benchmarks.controller_scale.rig import (
     ask_cloud,
     child_process,
     leader_figures,
+    leaders_notes,
     machineless_cluster,
     parse_metrics,
     run_watcher,
@@ -41,11 +44,13 @@ from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol import api
 
 SLOTS = 16
+USE = 0.3, 0.9  # of a job's fixed size
 QUEUED_FOR_EACH = 10_000 / 1200
 NOTICE_S = 120.0
 SETTLE_S = 30.0
 FEW_LEFT = 40  # jobs that are not back. Asking after more would slow the recovery
 STAND_INS_NICE = 10
+STEPS = {"inherited": "taken_over", "lost": "loss_known", "term": "rolled_back", "assignment": "placed"}  # by note
 
 
 def run_page(directory: Path, pipe: Connection) -> None:
@@ -79,7 +84,7 @@ class Crowded:
         ):
             with self._measuring("share"):
                 self._hosts.tell({"calibrating": False})
-                self._until(lambda: self._metrics()["ebbtide_jobs_sharing"] >= 0.9 * len(jobs))
+                self._until(lambda: self._metrics()["ebbtide_jobs_sharing"] >= 0.9 * len(jobs), SETTLE_S)
                 time.sleep(SETTLE_S)
             if not crash_only:
                 with self._measuring("queue") as figures:
@@ -144,11 +149,21 @@ class Crowded:
             figures |= {"machines_killed": len(victims), "leads_s": round(led_s, 1), "jobs_hit": len(hit)}
             figures |= {"jobs_spared": len(spared), "not_back": len(hit - back.keys())}
             figures["iterates_again_s"] = percentiles([at - killed_at for at in back.values()], unit=1.0)
+            figures["steps_s_p50_p90_last"] = self._steps(killed_at, {job: back[job] for job in hit & back.keys()})
         time.sleep(max(0.0, killed_at + SETTLE_S - time.time()))
         if (needless := self._metrics()["ebbtide_rollbacks"] - before - len(hit)) > 0:
             self.broken.append(f"{needless:.0f} needless rollbacks")
         if figures["not_back"]:
             self.broken.append(f"{figures['not_back']} jobs did not iterate again")
+
+    def _steps(self, killed_at: float, back: dict[str, float]) -> dict[str, list[float]]:
+        """When the jobs that were hit passed each step of their recovery. A step counts once it is recorded."""
+        steps: dict[str, dict[str, float]] = {name: {} for name in STEPS.values()}
+        for note in leaders_notes(self._cluster.directory.parent, *STEPS):
+            if note["t"] > killed_at and note["job"] in back:
+                steps[STEPS[note["e"]]].setdefault(note["job"], note["t"])
+        times = {name: list(at.values()) for name, at in (steps | {"iterating": back}).items() if at}
+        return {name: (np.percentile(at, [50, 90, 100]) - killed_at).round(1).tolist() for name, at in times.items()}
 
     def _runs_on_without(self, job: str, dead: set[str]) -> bool:
         """A job that lost only tasks that were joining or leaving rightly stays in its first attempt."""
@@ -189,12 +204,12 @@ def job_sizes(count: int) -> list[int]:
     return [round(math.exp(draw.uniform(math.log(8), math.log(120)))) for _ in range(count)]
 
 
-def run(folder: Path, jobs: int, crash_only: bool = False) -> Figures:
+def run(folder: Path, jobs: int, crash_only: bool = False, use: Sequence[float] = USE) -> Figures:
     sizes = job_sizes(jobs)
     cap = math.ceil(sum(sizes) / SLOTS)
     with (
         machineless_cluster(folder, cap, 1.0, SLOTS) as (cluster, cloud, controllers),
-        many_hosts(cloud, controllers, SLOTS, 2 * cap) as hosts,
+        many_hosts(cloud, controllers, SLOTS, 2 * cap, use) as hosts,
     ):
         for process in multiprocessing.active_children():  # or they would delay the client that times `status`
             os.setpriority(os.PRIO_PROCESS, process.pid or 0, STAND_INS_NICE)

@@ -8,7 +8,7 @@ import multiprocessing
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import uvloop
@@ -70,7 +70,7 @@ class _Part(Crowd):
         self.hosts.answers.put({plain_id(job) for agent in agents for job, _ in agent.tasks})
 
 
-def _run_part(hosts: Hosts, index: int, controllers: list[str], slots: int) -> None:
+def _run_part(hosts: Hosts, index: int, controllers: list[str], slots: int, use: Sequence[float]) -> None:
     async def play() -> None:
         crowd, loop = _Part(controllers, slots, poster(hosts.queues), SAVE_EVERY), asyncio.get_running_loop()
         crowd.hosts, begun = hosts, set()
@@ -85,7 +85,7 @@ def _run_part(hosts: Hosts, index: int, controllers: list[str], slots: int) -> N
             await asyncio.sleep(LOOK_EVERY_S)
             for (job, _), coordinator in crowd.coordinators.items():
                 if coordinator.directive and coordinator.cores is None:
-                    coordinator.cores = random.Random(job).uniform(0.3, 0.9) * coordinator.directive.limits.workers
+                    coordinator.cores = random.Random(job).uniform(*use) * coordinator.directive.limits.workers
                 if coordinator.members and (job, coordinator.order.term) not in begun:
                     begun.add((job, coordinator.order.term))
                     hosts.beginnings.put((plain_id(job), time.time()))
@@ -103,10 +103,13 @@ def _run_follower(hosts: Hosts, cloud: SimulatedSpec, room: int) -> None:
 
 
 @contextlib.contextmanager
-def many_hosts(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int) -> Iterator[Hosts]:
+def many_hosts(
+    cloud: SimulatedSpec, controllers: list[str], slots: int, room: int, use: Sequence[float]
+) -> Iterator[Hosts]:
+    """Each job computes on a part of its fixed size, which is drawn from the range `use`."""
     context = multiprocessing.get_context("spawn")
     hosts = Hosts(context)
-    processes = [context.Process(target=_run_part, args=(hosts, n, controllers, slots)) for n in range(PROCESSES)]
+    processes = [context.Process(target=_run_part, args=(hosts, n, controllers, slots, use)) for n in range(PROCESSES)]
     processes.append(context.Process(target=_run_follower, args=(hosts, cloud, room)))
     for process in processes:
         process.start()
