@@ -9,13 +9,14 @@ import msgspec
 import pytest
 
 from ebbtide.base.work import Work, each, finish
-from ebbtide.control.core import failure_detector
+from ebbtide.control.core import failure_detector, views
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats, Silence
+from ebbtide.control.core.outages import PULSE_S
 from ebbtide.control.settings import Tuning
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.slicing import Inbox, in_slices
 from ebbtide.protocol import api
-from ebbtide.protocol.control import Directive, Orders
+from ebbtide.protocol.control import Broken, Directive, Orders
 from tests.control.world import World
 
 OTHERS = [f"m{n}" for n in range(9)]
@@ -229,3 +230,55 @@ async def test_work_gives_the_same_in_slices_and_lets_others_run() -> None:
         turns += 1
         await asyncio.sleep(0)
     assert task.result() == finish(work()) == list(range(0, 20, 2)) and turns > 5
+
+
+def shown_at_once(world: World, job: str) -> api.JobStatus | None:
+    found = world.core.as_recorded(world.now, world.core.jobs[job])
+    return found and views.status(world.core, *found)
+
+
+def test_status_shows_a_job_as_it_was_until_its_rollback_is_recorded(world: World) -> None:
+    job = world.start(2)
+    world.run(2)
+    (core := world.core).committed()
+    before = world.status(job)
+    core.jobs[job].attempt.mark_broken(Broken("a link broke"))
+    for machine in before.machines:
+        core.link_closed(machine)  # so that the roll call has nobody to wait for
+    core._lose_task(world.now, core.jobs[job], world.tasks(job)[0].seat, "it was killed", "kill")
+    core.follow_up(world.now, core.jobs[job])
+    seen = [shown_at_once(world, job) for _ in core.stepping(world.now)] + [shown_at_once(world, job)]
+    assert world.status(job).term == 2 and len(seen) > 2
+    assert {(one.term, one.state, one.workers, one.run_s) for one in seen} == {(1, "running", 2, before.run_s)}
+    core.committed()
+    assert shown_at_once(world, job) == world.status(job)
+
+
+def test_status_shows_no_change_that_came_during_a_commit_once_that_commit_is_over(world: World) -> None:
+    job = (core := world.core).jobs[world.start(2)]
+    core.committed()
+
+    def count_a_rollback() -> None:
+        with job.transaction(world.now):
+            job.record.rollbacks += 1
+            job.save()
+
+    count_a_rollback()
+    core.step(world.now)
+    count_a_rollback()
+    count_a_rollback()
+    assert shown_at_once(world, job.id).rollbacks == 0
+    core.committed()
+    assert shown_at_once(world, job.id).rollbacks == 1
+    world.scale(job.id, 3)
+    assert shown_at_once(world, job.id) is None, "a copy of the job would show the request, which is not recorded"
+
+
+def test_status_holds_the_meters_back_while_the_clock_is_not_recorded(world: World) -> None:
+    job = world.start()
+    world.run(5)
+    world.core.committed(world.now)
+    recorded_s = world.status(job).run_s
+    world.coordinator(job).saves = False
+    world.run(3 * PULSE_S)  # a `World` records no clock
+    assert shown_at_once(world, job).run_s == pytest.approx(recorded_s + PULSE_S)

@@ -98,10 +98,13 @@ class LeaderTerm(Process):
             for name, job in self.core.jobs.items():
                 if self.core.is_recorded(self.now(), name):
                     self.world.judge.shown(name, job.record)
+                if found := self.core.as_recorded(self.now(), job):
+                    self.world.judge.shown(name, found[1].record, self._acknowledged)
         for _ in range(MOST_BATCHES_AT_ONCE):
             if self._batch or not self.running or not (self._next_answers or self.core.pending):
                 return
             self._answers, self._next_answers = self._next_answers, []
+            self._acknowledged = {name: job.record for name, job in self.world.judge.jobs.items()}
             batch = self._batch = self.core.step(self.now())
             assert not batch.errors, batch.errors[0]
             self._steps = batch.steps[::-1]
@@ -116,6 +119,7 @@ class LeaderTerm(Process):
             self.kernel.stream(self, records, records.commit, self, self._steps.pop())
             return
         batch, self._batch = self._batch, None
+        self.core.committed()
         self.world.aims.see_batch(batch, recorded=True)
         self._go_on(self._release, batch)
 

@@ -135,9 +135,12 @@ class Judge:
         for task in held:
             demand(task.lost or task.machine not in self._releasing, "%s is released with a live task", task.machine)
 
-    def shown(self, name, record):
-        """A controller would give this status to a client, without waiting for a commit."""
-        stored = self.jobs[name].record
+    def shown(self, name, record, acknowledged=None):
+        """A controller would give this status to a client, without waiting for a commit.
+
+        `acknowledged` has the records as they were before the commit that is under way, of which nobody has been told.
+        """
+        stored = self.jobs[name].record if acknowledged is None else acknowledged[name]
         facts = [one and (one.state, one.term, one.saved, one.pinned) for one in (record, stored)]
         demand(facts[0] == facts[1], "%s is shown as %s, and recorded as %s", name, *facts)
 

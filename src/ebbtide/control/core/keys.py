@@ -61,7 +61,7 @@ class Keys:
         if about and not about.ended and record.action.startswith(_CANCEL):
             self._cancelling[about.id].append(key)
         self.known[key] = record
-        self._outbox.write(group or f"keys/{key}", f"keys/{key}", record)
+        self._write(group or f"keys/{key}", key, record)
         self._outbox.note("request", key=key, action=record.action, job=record.job)
 
     def reserve(self, now: float, key: str, job: Job) -> None:
@@ -95,7 +95,7 @@ class Keys:
             return
         record = self.known[request.key]
         record.scale = structs.replace(request, state=state, reason=reason)
-        self._outbox.write(job.id, f"keys/{request.key}", record)
+        self._write(job.id, request.key, record)
         steering.settle_pin(job, granted=state == "granted")
         self._outbox.note("concluded", key=request.key, job=job.id, state=state, reason=reason)
         self._outbox.mark_changed(job.id)
@@ -130,6 +130,10 @@ class Keys:
             else:
                 self.set_complete(self._cluster.has_all_keys and not is_chosen)
                 self._outbox.write_last(f"keys/{key}", None)
+
+    def _write(self, group: str, key: str, record: KeyRecord) -> None:
+        self._outbox.write(group, f"keys/{key}", record)
+        self._outbox.forget_earlier(group)  # a job's status shows its request, which a copy of the job does not hold
 
 
 def _is_cancelling(record: KeyRecord) -> bool:

@@ -4,6 +4,7 @@ import math
 import traceback
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from typing import Any
 
 from msgspec import Struct
 
@@ -85,6 +86,8 @@ class Outbox:
         self._sealed: list[tuple[str, Writes]] = []
         self._last: dict[str, Record | None] = {}
         self._taken: set[str] = set()  # groups that are sealed, or in the last batch, whose commit may be under way
+        self._earlier: dict[str, Any] = {}  # by group, its owner as it was before the writes that are not sealed,
+        self._earlier_taken: dict[str, Any] = {}  # and before those that are
         self._serial = 0
         self._failure: Exception | None = None
 
@@ -128,8 +131,9 @@ class Outbox:
     def seal(self) -> None:
         """Has the groups so far committed as they now stand, and no later than whatever is written next."""
         self._sealed += [(name, _encoded(group)) for name, group in self._groups.items()]
+        self._earlier_taken |= {name: one for name, one in self._earlier.items() if name not in self._taken}
         self._taken.update(self._groups)
-        self._groups = {}
+        self._groups, self._earlier = {}, {}
 
     def backlog(self, group: str) -> int:
         """The number of the group's writes that wait for the next batch."""
@@ -144,7 +148,22 @@ class Outbox:
 
     def committed(self) -> None:
         """The last batch that was taken is in the records."""
-        self._taken = set()
+        self._taken, self._earlier_taken = set(), {}
+
+    def keep_earlier(self, group: str, state: object) -> None:
+        """Takes a copy of the group's owner, just before a change. It is kept if that change is the first to write."""
+        if self.is_sealed(group):
+            self._earlier.setdefault(group, state)
+
+    def forget_earlier(self, group: str, unless_written: bool = False) -> None:
+        if not unless_written:
+            self._earlier_taken.pop(group, None)
+        if not (unless_written and group in self._groups):
+            self._earlier.pop(group, None)
+
+    def earlier(self, group: str) -> Any:
+        """The group's owner as it was just before its first write that is not yet committed, or None."""
+        return None if self._failure else (self._earlier_taken if group in self._taken else self._earlier).get(group)
 
     # What happens once those writes are committed
 

@@ -231,7 +231,8 @@ class Planner:
 
     def _set_needs(self, now: float, needs: Mapping[str, float | None]) -> Work[None]:
         for name, need in needs.items():
-            allocation.set_need(self._jobs[name], now, need)
+            with self._jobs[name].copied(now):
+                allocation.set_need(self._jobs[name], now, need)
             yield
 
 

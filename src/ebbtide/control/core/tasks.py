@@ -6,13 +6,13 @@ slot is freed only when the runtime says that it no longer needs the task, or wh
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable
-from copy import copy
 from typing import Self
 
 from msgspec import Struct, structs
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core.agents import Agents
+from ebbtide.control.core.job_parts import shallow_copy
 from ebbtide.control.core.machine_sizes import MachineSizes
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import TaskRecord, TasksRecord
@@ -192,7 +192,7 @@ class TaskSet:
     def copy(self) -> Self:
         """A savepoint for `Job.transaction`. The copy does nothing until it is told to `replace` the original."""
         self._shares_tables = True
-        twin = copy(self)
+        twin = shallow_copy(self)
         twin.record = structs.replace(self.record, slot_s=dict(self.record.slot_s))
         return twin
 

@@ -19,7 +19,7 @@ from ebbtide.control.shell import metrics
 from ebbtide.control.shell.gate import run_if_allowed
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.leader import LeaderTerm
-from ebbtide.control.shell.routes import ROUTES, Route
+from ebbtide.control.shell.routes import ROUTES, Route, jobs
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.control.shell.tokens import CLUSTERS_OWN, Token, read_token
 from ebbtide.protocol import api
@@ -91,10 +91,8 @@ def application(
                 await leader.committed()  # these refusals reveal state, and most are recorded with their keys
                 raise
             response = answer if isinstance(answer, web.StreamResponse) else _json(answer)
-            if not response.prepared:  # a route that streams has waited for the commit itself
-                await leader.committed(
-                    answer.id if isinstance(answer, api.JobStatus) and request.method == "GET" else None
-                )
+            if not (response.prepared or route.answer is jobs.status):  # these see to the commit themselves
+                await leader.committed()
             return response
 
         return handle

@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import TypeVar
 
+from msgspec import structs
+
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Right
 from ebbtide.control.core.job import Job
@@ -26,7 +28,14 @@ async def status(call: Call) -> api.JobStatus:
     if call.wait_s:
         job.readers.followed_until = max(job.readers.followed_until, call.now + call.wait_s + _NEXT_POLL_S)
     await call.leader.until(job.id, lambda: job.ended, call.wait_s)
-    return call.status(job)
+    core, leader = call.core, call.leader
+    is_plain = leader.is_certain and not call.wait_s and call.caller.may(Right.READ, job)
+    if is_plain and core.jobs.get(job.id) is job and (found := core.as_recorded(leader.now(), job, call.now)):
+        shown = structs.replace(views.status(core, *found), stored_bytes=core.storage.bytes_of(job))
+        return views.shown_to(core, call.caller, shown)
+    shown = call.status(job)
+    await leader.committed(job.id)
+    return shown
 
 
 async def logs(call: Call) -> api.Logs:
