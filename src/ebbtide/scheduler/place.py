@@ -62,7 +62,7 @@ class Placement:
         ready = [t for t in self._tenants if not t.demand.busy and t.demand.size]
         if recovering := [t for t in ready if t.demand.stage is Stage.RECOVERING]:
             self._occupancy.offer([*supply.usable(), *self._irreplaceable()])
-            self._recover(sorted(recovering, key=least_slack_first))
+            yield from self._recover(sorted(recovering, key=least_slack_first))
             if sum(tenant.size for tenant in recovering) >= MANY_RECOVERING:
                 return self._skip(ready)
         self._occupancy.offer(machine for machine in supply.usable() if machine.id not in closed)
@@ -128,12 +128,13 @@ class Placement:
         kept = {id for id in supply.drained if supply.obstacle or self._occupancy.planned[id] > ROUNDING}
         return [supply.drained[id] for id in sorted(kept & supply.ledger.reachable)]
 
-    def _recover(self, tenants: list[Tenant]) -> None:
+    def _recover(self, tenants: list[Tenant]) -> Work[None]:
         """Gives every recovering job its minimum first, so that none waits while another has more than its minimum."""
         picker, supply = self._picker, self._supply
         for tenant in tenants:
             if sum(picker.reclaimable(tenant).values()) >= _least(tenant):
                 picker.reclaim(tenant, _least(tenant))
+            yield
         waiting = []
         # A job that could not be moved later must not take the only room that a wider one will have.
         for tenant in sorted(
@@ -148,16 +149,19 @@ class Placement:
                 self._wait_to_recover(tenant)
             else:
                 waiting.append(tenant)
+            yield
         for tenant in sorted(waiting, key=least_slack_first):
             self._wait_to_recover(tenant)
         served = [tenant for tenant in tenants if tenant.size]
         for tenant in served:
             picker.reclaim(tenant, tenant.allowed - tenant.size)
+            yield
         for tenant in served:
             if (more := tenant.allowed - tenant.size) > 0:
                 picker.take(tenant, more, picker.rooms(tenant, more, wanted=False))
             tenant.reasons.append(f"recovers on {tenant.size} of the {tenant.demand.size} workers that it wants")
             self._effort.count_grant(tenant)
+            yield
 
     def _wait_to_recover(self, tenant: Tenant) -> None:
         least, supply = _least(tenant), self._supply
