@@ -12,6 +12,7 @@ from ebbtide.base.work import Work, each, finish
 from ebbtide.control.core import failure_detector, views
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats, Silence
 from ebbtide.control.core.outages import PULSE_S
+from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.settings import Tuning
 from ebbtide.control.shell.connections import PeerConnections
 from ebbtide.control.shell.slicing import Inbox, in_slices
@@ -91,6 +92,39 @@ def test_a_new_leader_gives_a_machine_that_the_cloud_lists_as_gone_only_the_time
             detector.heard(now, machine)
         lost = dict.fromkeys(detector.check(now).machines, now) | lost
     assert lost == {"gone": 3.0}
+
+
+@pytest.mark.parametrize(
+    ("dialling", "slow", "unlisted", "lost"),
+    [
+        (300, [], ["gone"], ["gone"]),
+        (300, ["slow"], ["gone"], []),
+        (300, [], ["gone", "m0"], []),  # so the listing is faulty
+        (300, [], [], []),
+        (9, [], ["gone"], []),
+    ],
+)
+def test_once_all_that_the_cloud_lists_have_dialled_a_large_fleet_waits_for_no_others(dialling, slow, unlisted, lost):
+    detector, others = FailureDetector(tuning := Tuning(), Heartbeats(tuning), 0.0), [f"m{n}" for n in range(dialling)]
+    for machine in "gone", *slow, *others:
+        detector.expect(0.0, machine)
+    detector.cloud_answered(0.0, unlisted)
+    assert not detector.check(TICK_S).machines
+    for machine in others:
+        detector.heard(TICK_S, machine)
+    assert detector.check(2 * TICK_S).machines == lost
+
+
+@pytest.mark.parametrize(("is_swamped", "is_machine_lost"), [(True, True), (True, False), (False, True)])
+def test_only_a_swamped_leader_that_has_lost_a_machine_skips_the_roll_call(monkeypatch, is_swamped, is_machine_lost):
+    world, called, real_open = World(), [], RollCalls.open
+    job = world.start(12)
+    monkeypatch.setattr(FailureDetector, "is_swamped", lambda self, now: is_swamped)
+    monkeypatch.setattr(RollCalls, "open", lambda *call, **how: called.append(call[2]) or real_open(*call, **how))
+    victim = world.tasks(job)[-1]
+    world.kill_machine(victim.machine) if is_machine_lost else world.kill_task(job, victim)
+    world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running"))
+    assert bool(called[0]) != (is_swamped and is_machine_lost)
 
 
 def test_a_tick_that_waited_for_a_long_step_is_no_pause_but_a_real_one_is_not_forgotten() -> None:

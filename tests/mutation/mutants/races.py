@@ -261,7 +261,7 @@ MUTANTS = [
         "cause-unawaited",
         "A broken attempt waits for an agent to name its cause, so that healthy machines are not suspected",
         "tests/control/test_attempts.py::test_a_kill_that_is_first_seen_as_a_broken_link_counts_only_against_its_machine",
-        (CONTROLLER, "awaits_cause=not tasks.lost()", "awaits_cause=False"),
+        (CONTROLLER, "awaits_cause=not lost", "awaits_cause=False"),
     ),
     mutant(
         "any-transition",
@@ -277,7 +277,7 @@ MUTANTS = [
         "error-not-undone",
         "An error in one job's change leaves the job as it was",
         LIFECYCLE + "an_error_at_any_point_of_a_jobs_change_is_undone_and_the_job_goes_on",
-        (JOB, "vars(self).update(before)", "pass"),
+        (JOB, "vars(self).update(vars(before))", "pass"),
     ),
     mutant(
         "undone-orders-kept",

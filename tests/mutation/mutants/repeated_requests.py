@@ -15,7 +15,7 @@ MUTANTS = [
         SEEDS,
         (
             "control/core/keys.py",
-            'self._outbox.write(group or f"keys/{key}", f"keys/{key}", record)',
+            'self._write(group or f"keys/{key}", key, record)',
             "pass",
         ),
     ),

@@ -209,10 +209,20 @@ class FailureDetector:
                 [machine for machine in overdue if machine not in self._unlinked or machine in gone],
                 True,
             )
-        silence.machines = overdue
+        silence.machines = list(self._unlisted) if self._only_the_unlisted_are_unheard() else overdue
         if not excused:
             silence.jobs = [job for job, due in self._job_due.items() if read_to >= due]
         return silence
+
+    def _only_the_unlisted_are_unheard(self) -> bool:
+        """Whether a large fleet has dialled a new leader, but for exactly the machines that the cloud does not list.
+
+        A faulty listing would not agree with the silence so well, so those machines need no more time to dial.
+        """
+        unheard = [machine for machine in self._unlisted if self._heard_at.get(machine) == self.began_at]
+        if not unheard or len(self._heard_at) - len(unheard) < _LARGE:
+            return False
+        return len(unheard) == len(self._unlisted) == list(self._heard_at.values()).count(self.began_at)
 
     @property
     def _quiet_s(self) -> float:

@@ -3,6 +3,8 @@
 One fault often takes several machines, and the first news is of only one. So the broken attempt's machines are sent
 fresh orders, which an agent answers at once, and any that does not answer gets no task in the next attempt. Meanwhile
 the job keeps its slots, so that no other job takes them.
+
+A swamped controller calls nobody for a job that has lost a whole machine. The call would double its orders and reports.
 """
 
 import math
@@ -11,7 +13,7 @@ from dataclasses import dataclass
 from ebbtide.control.core.failure_detector import FailureDetector
 from ebbtide.control.core.outbox import Outbox
 
-MOST_TASKS = 8000  # of the jobs whose calls one batch closes. No report is read while they are freed and granted anew.
+MOST_TASKS = 32_000  # of the jobs whose calls one batch closes. No report is read while they are freed and placed.
 _MOST_HELD_S = 4.0
 
 
