@@ -104,3 +104,22 @@ def test_a_machine_that_the_probe_finds_slow_stays_blamed(per_machine):
     solver.slow = {"m00": 3.0}
     solver.run(200)
     assert solver.model.load().slow_machines == ["m00"]
+
+
+def test_a_cache_that_another_job_keeps_busy_and_that_the_probe_misses_is_not_taken_for_work():
+    solver = never_moved(block_bytes=32 << 20, has_neighbours=True)
+    for iteration in range(200):
+        solver.step(spoil=lambda timings, k=iteration: np.multiply(timings, heavier_on_one_machine(k), out=timings))
+    assert solver.model.load().baseline_s < solver.fixed_s * 1.03
+
+
+def test_a_busy_cache_is_no_longer_blamed_once_its_neighbour_has_gone():
+    solver = never_moved(block_bytes=32 << 20, has_neighbours=True)
+    for iteration in range(60):
+        solver.step(spoil=lambda timings, k=iteration: np.multiply(timings, heavier_on_one_machine(k), out=timings))
+    solver.shape = lambda iteration: np.where(np.arange(384) < 96, 1.3 if iteration >= 100 else 1.0, 1.0)
+    assert baseline_over_truth(solver) == pytest.approx(1, abs=0.01)
+
+
+def test_work_that_grows_beside_neighbours_is_believed_if_the_job_stays_in_its_caches():
+    assert baseline_over_truth(with_growing_work(has_neighbours=True)) == pytest.approx(1, abs=0.03)

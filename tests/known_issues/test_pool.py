@@ -30,7 +30,7 @@ def test_the_baseline_is_the_time_of_the_mpi_program_with_one_large_block_a_rank
     assert solver.run(50).baseline_s == pytest.approx(solver.fixed_s, rel=0.03)
 
 
-@pytest.mark.xfail(reason="a neighbour that slows the blocks and not the probe looks like heavier work", strict=True)
+@pytest.mark.xfail(reason="a process of no job that slows the blocks and not the probe looks like work", strict=True)
 def test_a_busy_cache_that_the_probe_misses_is_not_taken_for_work():
     solver = never_moved(block_bytes=32 << 20)
     for iteration in range(200):

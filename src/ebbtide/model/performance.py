@@ -277,6 +277,12 @@ class PerformanceModel:
 
     def _add_sample(self, layout: PartitionMap, seen: Sample) -> None:
         state = self._state
+        # A program's ranks run in different rounds on different machines, so their times cannot be compared.
+        if state.weights.seen and not self._is_program:
+            surprises = (seen.times + TINY_S) / state.weights.mean
+            if state.speeds.compare(surprises, layout.hosts, layout.names if self._has_neighbours else []):
+                self._timer.update_speeds(layout)
+                return
         surprised = self._averages.add(seen, self._best_share, float(self._usage.core_wait_s), int(self._usage.turns))
         state.add_sample(seen.work_s, seen.serial_s)
         if (window := self._window.add(seen.times, is_first=not state.weights.seen)) is not None:

@@ -3,7 +3,7 @@
 Block timings cannot tell heavy work from a slow machine. The probe can, since its work never changes. Machines differ
 and wander by luck, and would do so under `mpiexec` too, so a job is held to the mean speed of its workers' machines.
 Only two things are not luck: a machine that is far slower than it just was, or than the others are, and neighbours
-that take the memory bus. See journal/baseline-on-shared-cores.md.
+that take the memory bus or the caches. See journal/baseline-on-shared-cores.md.
 """
 
 import math
@@ -22,6 +22,8 @@ FAULTY = math.log(1.5)  # a machine is slow after a jump of this much, or if it 
 # How far a job's speed follows the memory's, and not the core's. The most is for a worker whose state is this large,
 # and which goes through it this fast.
 LEAST_MEMORY_PART, MOST_MEMORY_PART, UNCACHED_BYTES, STREAMING_BYTES_PER_S = 0.05, 0.9, 48 << 20, 4e8
+STREAMS = 0.5  # the least such part of a job that is taken to stream
+LEAST_BLOCKS = 3  # on a machine, for their times to say anything of it
 
 
 @dataclass
@@ -51,6 +53,7 @@ class Speeds:
     sound: dict[str, Speed] = field(default_factory=dict)  # each machine's speed when it was last not slow
     usual: Speed = field(default_factory=Speed)  # of the job's median machine: at first, and whenever the job is alone
     memory_part: float = LEAST_MEMORY_PART
+    crowding: dict[str, float] = field(default_factory=dict)  # the logarithm of a slowness that the probe misses
 
     def add(self, probes_s: Mapping[int, tuple[float, float]], machines: Mapping[int, str], is_alone: bool) -> None:
         """Takes the probe's times on some tasks, and the machine of each of the job's tasks.
@@ -77,6 +80,25 @@ class Speeds:
         if self.memory_part > 2 * before:  # the job has begun to stream, and slows the bus itself
             self.usual = Speed()
 
+    def compare(self, surprises: NDArray[np.float64], hosts: NDArray[np.int64], names: Sequence[str]) -> bool:
+        """Takes each block's time over its weight, and its machine as an index. True if other machines are now blamed.
+
+        `names` is empty if the job has no neighbours.
+
+        A job that streams feels neighbours in caches that the small probe never uses. So if most of one machine's
+        blocks slow down at once, and the other machines' do not, that machine is blamed until they speed up again.
+        """
+        before, self.crowding = self.crowding, {}
+        if self.memory_part >= STREAMS and len(names) > 1:
+            logs = {name: np.sort(np.log(surprises[hosts == host])) for host, name in enumerate(names)}
+            usual = median_low(own[len(own) // 2] for own in logs.values())
+            for name, own in logs.items():
+                has_jumped = len(own) >= LEAST_BLOCKS and own[len(own) // 4] - usual >= FAULTY
+                crowding = before.get(name, 0.0) + float(own[len(own) // 2] - usual)
+                if has_jumped or (name in before and crowding > FAULTY / 4):
+                    self.crowding[name] = crowding
+        return self.crowding.keys() != before.keys()
+
     def core_s(self) -> dict[str, float]:
         """The probe's time to compute on each machine for which that is known."""
         return {name: math.exp(one.core) for name, one in self.machines.items() if one.readings >= SETTLED_READINGS}
@@ -95,6 +117,7 @@ class Speeds:
         felt = {name: self._felt(speed) for name, speed in self.machines.items()}
         faults = self._faults()
         sound = {name: felt[name] - faults.get(name, 0.0) - self._bus_loss(one) for name, one in self.machines.items()}
+        felt = {name: log + self.crowding.get(name, 0.0) for name, log in felt.items()}
         mean = math.log(fmean(math.exp(sound[name]) for name in timed))
         slowness, luck = np.exp([[logs.get(name, mean) - mean for name in names] for logs in (felt, sound)])
         return slowness, luck
