@@ -20,6 +20,13 @@ def sleeps(step):
         time.sleep(0.4)
 
 
+def pauses(step):
+    """The first rank sleeps after its part of the work, however many ranks there are."""
+    compute(96 // COMM_WORLD.size)
+    if COMM_WORLD.rank == 0:
+        time.sleep(0.2)
+
+
 def writes(step):
     compute(30)
     if COMM_WORLD.rank == 0:
@@ -48,7 +55,7 @@ def streams(step):
         memory[:] = copy
 
 
-HABITS = {habit.__name__: habit for habit in (sleeps, writes, polls, spawns, streams)}
+HABITS = {habit.__name__: habit for habit in (sleeps, pauses, writes, polls, spawns, streams)}
 for step in range(int(sys.argv[2])):
     HABITS[sys.argv[1]](step)
     COMM_WORLD.Barrier()

@@ -15,7 +15,7 @@ HERE = Path(__file__).parent
 # The iterations of each.
 SOLVERS = {"krylov": 30, "stencil": 16, "transpose": 16, "spectral": 16, "boltzmann": 16, "particles": 16, "sweep": 16}
 FLEET = {"seismic": 30, "groundwater": 30, "wildfire": 40, "tokamak": 40, "oilfield": 24, "shield": 30}
-HABITS = {"sleeps": 30, "writes": 30, "polls": 30, "spawns": 30}
+HABITS = {"sleeps": 30, "pauses": 30, "writes": 30, "polls": 30, "spawns": 30}
 PUBLIC = RECIPES | {
     "droplet": Recipe("lmp -in droplet.in -log none -var steps 1200", uses_open_mpi=True),
     "espresso": replace(RECIPES["espresso"], build=f"{RECIPES['espresso'].build}; sed -i s/nstep=4/nstep=20/ *.in"),
@@ -29,6 +29,7 @@ PUBLIC = RECIPES | {
 NAMES = [
     *(f"{name}{parts}" for name in PUBLIC for parts in ("", ":3")),
     *HABITS,
+    "pauses:3",
     *(f"{name}:{blocks}" for name in SOLVERS for blocks in (1, 3, 8)),
     *(f"{name}{form}" for name in FLEET for form in ("", ":3", "-mpi", "-mpi:3")),
 ]
@@ -65,7 +66,7 @@ def prepare(name: str, workers: int, length: float, built: Path, scratch: Path) 
     params = {"workers": workers, "iterations": iterations}
     if name in HABITS:
         shutil.copy(HERE / "habits.py", scratch)
-        return Subject(scratch, [sys.executable, "habits.py", name, str(iterations)], workers)
+        return Subject(scratch, [sys.executable, "habits.py", name, str(iterations)], workers, parts=parts)
     if name in SOLVERS:
         command = [sys.executable, "on_mpi.py", name, str(iterations), "1"]
         params |= {"solver": name, "blocks": workers * parts}

@@ -155,6 +155,37 @@ def test_a_sleep_reaches_other_ranks_clocks_as_far_as_the_worker_has_allowed_for
         assert gains_s == pytest.approx([0.0, 0.2], abs=0.1)
 
 
+@pytest.mark.parametrize("sleepers", [[0], [2], [0, 1, 2]])
+def test_a_core_sleeps_once_whether_one_of_its_ranks_sleeps_between_their_turns_or_all_do(sleepers):
+    with Puppets(3) as ranks:
+        ranks.place([0, 0, 0], fixed_size=FixedSize([0, 0, 0]))
+        for step in range(6):
+            ranks.tell_all(SUM)
+            ranks.answers()
+            if step == 2:
+                before_s = max(port.counters().clock_s for port in ranks.ports)
+            for rank, port in enumerate(ranks.ports):
+                ranks.ask(rank, "work(0.5)")
+                port.allow_work(port.counters().work_s + 0.1 * (rank in sleepers))
+                ranks.ask(rank, "time.sleep(0.1), world.Iprobe(), work(0)" if rank in sleepers else "work(0)")
+        assert max(port.counters().clock_s for port in ranks.ports) - before_s == pytest.approx(4 * 1.6, abs=0.15)
+
+
+@pytest.mark.parametrize(("senders", "expected_s"), [(1, 0.008), (4, 0.032)])
+def test_the_ranks_of_a_fixed_size_machine_share_its_network(senders, expected_s):
+    with Puppets(8) as ranks:
+        ranks.place([0] * 8, fixed_size=FixedSize(machine_cores=4))
+        for _ in range(12):
+            ranks.tell_all("work(1), world.Barrier()")
+            ranks.answers()
+            for rank in range(senders):
+                ranks.tell(rank, f"world.Send(bytes(10**7), {rank + 4})")
+                ranks.ask(rank + 4, f"world.Recv(bytearray(10**7), {rank})")
+                ranks.answer(rank)
+            sent_s, received_s = (ranks.ports[rank].counters().clock_s for rank in (senders - 1, senders + 3))
+        assert received_s - sent_s == pytest.approx(expected_s + 0.001, abs=0.003)
+
+
 def test_only_the_start_of_the_work_after_each_wait_is_put_down_to_cold_caches():
     with Puppets(2) as ranks:
         ranks.place([0, 0], fixed_size=FixedSize(cold_percent=100))

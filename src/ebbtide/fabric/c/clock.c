@@ -14,7 +14,8 @@ enum {
     CALL_NS = 100,                /* for the sender of a message, and again for its receiver */
     COPY_BYTES_PER_NS = 10,       /* the one copy that any MPI makes */
     NETWORK_NS = 15 * MICROSECOND, /* the latency of TCP between two machines */
-    NETWORK_BITS_PER_NS = 10,
+    NETWORK_BITS_PER_NS = 10,      /* of a machine */
+    MOST_SHARERS = 6,              /* a machine with more ranks has a faster network */
     SHORT_LAP_NS = 100 * MICROSECOND, YIELD_NS = 2 * MICROSECOND,
     TURN_NS = 10 * MICROSECOND,  /* MPI comes back sooner than this from a poll that found nothing, if it is waiting */
     LOOPS_TURN_NS = MICROSECOND, TRUSTED_LOOPS_TURN_NS = 4 * MICROSECOND,
@@ -38,6 +39,10 @@ static PER_THREAD struct {
 bool is_threaded;
 EXPORT int64_t ebbtide_library_cpu_ns; /* in waits and calls; a Python job takes it off its processor time */
 static int64_t network_free_ns; /* when the rank's last message to another machine would have left */
+static struct {                 /* the rank's totals in this placement */
+    int64_t slept_ns, slept_on_core_ns, sent_bytes;
+    int32_t node_box; /* holds the total of the ranks here that would be on its machine at the fixed size */
+} placed;
 
 static int64_t thread_cpu_ns(void) {
     struct timespec time;
@@ -115,18 +120,31 @@ static void count_library(int64_t cpu_ns) {
     ebbtide_library_cpu_ns += cpu_ns;
 }
 
+/* At the fixed size one rank would do a whole core's work, and would sleep once for what all of the core's ranks wait for
+ * alike. So the sleep holds up the core only as far as this rank has slept more than the others together. */
+static int64_t part_that_holds_the_core(int64_t asleep_ns) {
+    if (!segment || !asleep_ns) return 0;
+    int64_t all_ns = segment->boxes[segment->places[settings.rank].core_box].core_slept_ns += asleep_ns;
+    placed.slept_ns += asleep_ns;
+    int64_t part_ns = clamp(2 * placed.slept_ns - all_ns - placed.slept_on_core_ns, 0, asleep_ns);
+    placed.slept_on_core_ns += part_ns;
+    return part_ns;
+}
+
 /* A thread cannot tell why it was off its core: for a sleep, a file or a child, which would take as long under mpiexec,
  * or for another job. Its worker can, afterwards. So such time counts as far as the worker has allowed for it. */
 static void count_work(struct lap lap, int64_t overhead_ns) {
     struct counters* counters = &own->counters;
     count_library(overhead_ns);
     counters->work_ns += lap.cpu_ns - overhead_ns;
+    int64_t on_core_ns = 0;
     if (lap.wall_ns - lap.cpu_ns >= SHORTEST_SLEEP_NS) {
         int64_t away_ns = clamp(own->allowed_work_ns - counters->work_ns, 0, lap.wall_ns - lap.cpu_ns);
+        on_core_ns = part_that_holds_the_core(away_ns);
         counters->work_ns += away_ns;
-        counters->clock_ns += away_ns;
+        counters->clock_ns += away_ns - on_core_ns;
     }
-    advance(lap.cpu_ns - overhead_ns);
+    advance(lap.cpu_ns - overhead_ns + on_core_ns);
 }
 
 static void count_wait(struct lap lap) {
@@ -191,12 +209,21 @@ void clock_return(void) {
 
 void clock_yield(int64_t wall_ns) { thread.yielded_ns += wall_ns; }
 
-void clock_attach(void) { advance(0); }
+void clock_attach(void) {
+    const struct place* first = segment->places;
+    while (first->box < 0 || first->node != segment->places[settings.rank].node) first++;
+    placed = (typeof(placed)){.node_box = first->box};
+    advance(0);
+}
 
+/* A machine's ranks mostly send at the same time, so each gets the part of the network that it has of their bytes. */
 int64_t clock_send(int to, int64_t bytes) {
     advance(CALL_NS);
     if (!segment || segment->places[to].node == segment->places[settings.rank].node) return own->counters.clock_ns;
-    network_free_ns = larger(network_free_ns, own->counters.clock_ns) + bytes * 8 / NETWORK_BITS_PER_NS;
+    double all_bytes = segment->boxes[placed.node_box].node_sent_bytes += bytes;
+    placed.sent_bytes += bytes;
+    int64_t shared_bytes = smaller(bytes * (all_bytes / larger(placed.sent_bytes, 1)), bytes * MOST_SHARERS);
+    network_free_ns = larger(network_free_ns, own->counters.clock_ns) + shared_bytes * 8 / NETWORK_BITS_PER_NS;
     return network_free_ns + NETWORK_NS;
 }
 

@@ -68,6 +68,8 @@ struct box {
     uint64_t is_live;                                              /* the counters are up to date */
     struct counters counters;
     uint32_t unused[8]; /* the saved ranks of earlier releases still use these */
+    _Alignas(CACHE_LINE) _Atomic int64_t core_slept_ns; /* clock.c explains these two as well */
+    _Atomic int64_t node_sent_bytes;
     _Alignas(256) uint64_t partners[MAX_RANKS / 64];
 };
 
