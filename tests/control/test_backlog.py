@@ -58,6 +58,26 @@ def test_declaring_a_failure_waits_for_the_reports_that_are_queued_and_no_longer
     assert listener.run(0.25, listener.lag(1.5)).jobs == ["job"]
 
 
+@pytest.mark.parametrize(("starved_s", "lost_s"), [(0.1, 5), (0.75, 12.5), (60, 30)])
+def test_a_machine_whose_agent_has_waited_for_a_processor_may_be_silent_for_longer(starved_s, lost_s) -> None:
+    listener = Listener()
+    listener.detector.heard(0.0, "victim", starved_s)
+    assert listener.run(2).quiet == ["victim"] and not listener.run(lost_s - 2.25).machines
+    assert listener.run(0.25).machines == ["victim"]
+
+
+def test_a_starved_machine_keeps_its_job_through_a_silence_that_would_lose_another(world: World) -> None:
+    jobs = [world.start(4, least=4) for _ in range(3)]
+    starved, other = (world.tasks(job)[0].machine for job in jobs[:2])
+    world.agents[starved].facts = {"starved_s": 0.8}
+    world.run(2)
+    world.silent |= {starved, other}
+    world.run(9)
+    world.silent.clear()
+    world.run(20)
+    assert [world.status(job).rollbacks for job in jobs] == [0, 1, 0]
+
+
 def test_a_queue_so_long_that_peers_hang_up_excuses_them_as_a_pause_does() -> None:
     listener = Listener()
     listener.run(4, listener.lag(3))

@@ -75,10 +75,10 @@ class Story:
 
 @pytest.fixture
 def tell(monkeypatch):
-    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True, least=None, slots=2):
+    def tell(workers=4, upload_s=5.0, cpu_s=0.25, iterations=100, model="python", is_large=True, least=None, **pool):
         if is_large:
             monkeypatch.setattr(copies, "LARGE_STATE_BYTES", 0)
-        world = World(0, speed=1, slots=slots, models=(model,), step_s=0.5)
+        world = World(0, speed=1, models=(model,), step_s=0.5, **{"slots": 2} | pool)
         return Story(world, workers, upload_s, cpu_s, iterations, least)
 
     return tell
@@ -706,6 +706,61 @@ def test_a_job_that_fails_saves_its_coded_copy(tell_coded):
     fail_in_a_step(story)
     world.until(lambda: story.record.state == "failed", within_s=15)
     assert story.record.saved == copy.ref.iteration
+
+
+@pytest.fixture
+def tell_narrow(tell):
+    """A job on two machines, beside eleven jobs on one each."""
+
+    def tell_narrow(**facts):
+        story = tell(workers=2, slots=1, iterations=100, upload_s=200, quota=20, **facts)
+        for _ in range(11):
+            story.world.client.submit(2, 300, 1, 1)
+        story.world.until(lambda: len(story.world.cloud.running_machines()) == 13 and story.record.copy)
+        assert await_own_copy(story).spares == 1
+        return story, story.world, sorted(set(story.world.cloud.running_machines()).difference(story.machines))
+
+    return tell_narrow
+
+
+def await_own_copy(story):
+    last = story.record.copy
+    story.world.until(lambda: story.record.copy not in (last, None), within_s=120)
+    return story.record.copy
+
+
+@pytest.mark.parametrize("model", ["python", "program"])
+def test_after_a_wave_a_narrow_job_codes_its_copies_on_other_machines_and_outlasts_all_its_own(model, tell_narrow):
+    story, world, others = tell_narrow(model=model)
+    for machine in others[:3]:
+        world.faults.preempt(machine)
+    await_own_copy(story)
+    copy, own = await_own_copy(story), story.machines
+    assert copy.spares == math.ceil(len(copy.holders) / 2)
+    assert len(copy.holders) >= 10 and set(own) < set(copy.holders) and set(others[:3]).isdisjoint(copy.holders)
+    for machine in [*own, *sorted(set(copy.holders).difference(own))][: copy.spares]:
+        world.faults.crash_machine(machine)
+    assert story.await_recovery() == copy.ref.iteration
+    story.upload_s = 1
+    for neighbour in sorted(world.judge.jobs.keys() - {story.job}):
+        world.client.ask("cancel", neighbour)
+    story.finish_promptly()
+
+
+def test_one_lost_machine_makes_no_job_pay_for_a_code(tell_narrow):
+    story, world, others = tell_narrow()
+    world.faults.crash_machine(others[0])
+    assert [await_own_copy(story).spares for _ in range(3)] == [1, 1, 1]
+
+
+def test_a_job_whose_own_machines_have_no_room_codes_its_copies_on_others(tell_narrow):
+    story, world, _ = tell_narrow()
+    world.cloud.agents[full := story.machines[0]].room._available = lambda: 0
+    world.until(lambda: story.record.copy.spares > 1, within_s=150)
+    copy = await_own_copy(story)
+    assert (len(copy.holders), copy.spares) == (12, 5) and full not in copy.holders
+    world.faults.crash_machine(story.machines[1])
+    assert story.await_recovery() == copy.ref.iteration
 
 
 def test_keepers_drop_a_copy_once_the_next_is_recorded_and_workers_give_up_their_buffers(tell):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import ebbtide
+from ebbtide.control.core import keepers
 from tests.sim import copies
 from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
 from tests.sim.faults import COPY_KINDS, KINDS
@@ -81,6 +82,12 @@ def test_jobs_with_coded_copies_survive_every_fault_of_those():
         if not (unseen := unseen - marks_of(seed, coded=True).keys()) and seed >= 10:
             break
     assert not unseen
+
+
+def test_jobs_whose_copies_are_coded_on_other_jobs_machines_survive_the_same_faults(monkeypatch):
+    monkeypatch.setattr(keepers, "WAVE_MACHINES", 0)
+    monkeypatch.setattr(keepers, "WAVE_SHARE", 0)
+    assert sum(marks_of(seed, coded=True)[copies.REBUILT] for seed in range(6))
 
 
 @pytest.mark.parametrize("copying", [False, True])

@@ -5,4 +5,5 @@
 - What both are built on: `network`, `sockets`, `framing`.
 - Credentials, and proving them: `authority`, `identity`, `handshake`, `encryption`.
 - Keeping a checkpoint's upload out of the way of a job's messages: `pacing`; and seeing that it moves: `uploads`.
+- Seeing that a slow link holds connections up: `traffic`.
 """

@@ -16,6 +16,7 @@
     hosts, machine_sizes       a team's own hosts and their cordons; the price and memory of a slot
     failure_detector, rollcall which machines and jobs have been silent for too long
     store_reach                which machines cannot reach the checkpoint store
+    slow_links                 which machines' links are slow
     store_turns                which jobs may save now
     users, callers             who has a token, and what each may do
     accounts, save_budget      each job's share of the bill, and how often jobs may save

@@ -3,6 +3,7 @@
 A machine that misses a heartbeat or two is **quiet**, and gets no new tasks. One that stays silent is **lost**. Only
 silence that the controller could have heard counts. So after a takeover, a pause of its own process, a backlog of
 unread reports or a likely failure of its own network, every peer is **excused** for long enough to dial in again.
+A machine whose agent has lately had to wait for a processor is **starved**, and may be silent for longer.
 """
 
 import math
@@ -25,6 +26,8 @@ _STAYS_SWAMPED_S = 5.0  # since answers to what it has decided meanwhile are yet
 _LARGE = 200  # machines. With fewer, a backlog comes of a slow host, and putting work off would not help
 _MANY = 8  # this many silent machines, if they are the majority, point to the controller's own network
 _RESIGN_AFTER_S = 15.0  # beyond the time that machines need to dial in
+_STARVED_S = 0.2  # of waiting for a processor within one heartbeat. A machine that is merely full stays far below
+_STARVED_WAITS, _MOST_STARVED_S = 10, 25.0  # a starved machine gets so many of its agent's waits more, up to this
 _SLOW = 2  # heartbeats between reports, in a large fleet
 _JOBS_SLOW_FROM = 3000  # machines and jobs together
 _MACHINES_SLOW_FROM = 3500
@@ -79,6 +82,7 @@ class FailureDetector:
         self._tuning = tuning
         self._heartbeats = heartbeats
         self._heard_at: dict[str, float] = {}
+        self._starved_s: dict[str, float] = {}
         self._quiet: set[str] = set()
         self._unlinked: set[str] = set()  # they must dial before they can be heard
         self._crowded_at = -math.inf  # when the handshake queue was last long
@@ -92,7 +96,9 @@ class FailureDetector:
         self._excused_until = self._redial_until = now + tuning.redial_s
         self._settled_at = now + _SETTLE_S
 
-    def heard(self, now: float, machine: str) -> None:
+    def heard(self, now: float, machine: str, starved_s: float = 0.0) -> None:
+        """`starved_s` is as in `MachineReport`."""
+        self._starved_s[machine] = starved_s
         if now < self._redial_until and self._heard_at.get(machine, now) <= self._deaf_at < now:
             # While a large fleet is still dialling back in, those at the end of the queue are not to blame.
             self._redial_until = max(self._redial_until, now + self._tuning.silence_s)
@@ -120,6 +126,7 @@ class FailureDetector:
 
     def forget(self, machine: str) -> None:
         self._heard_at.pop(machine, None)
+        self._starved_s.pop(machine, None)
         self._quiet.discard(machine)
         self._unlinked.discard(machine)
 
@@ -198,7 +205,7 @@ class FailureDetector:
             self._excuse(now, deaf_s)
         silence = Silence(quiet, paused=gap_s > _LINKS_LAST_S)
         excused = read_to < self._excused_until
-        overdue = [machine for machine, at in silent.items() if read_to - at >= self._silence_s]
+        overdue = [machine for machine, at in silent.items() if read_to - at >= self._patience_s(machine)]
         gone = set(self._unlisted if now >= self._settled_at else ())  # no excuse covers these
         if _SETTLE_S <= read_to - self.began_at < self._silence_s:  # such a machine gets only the time to dial in
             overdue += [machine for machine, at in silent.items() if at == self.began_at and machine in gone]
@@ -231,6 +238,10 @@ class FailureDetector:
     @property
     def _silence_s(self) -> float:
         return self._tuning.silence_s + self._heartbeats.slower_s
+
+    def _patience_s(self, machine: str) -> float:
+        starved_s = self._starved_s.get(machine, 0.0)
+        return self._silence_s + (min(_STARVED_WAITS * starved_s, _MOST_STARVED_S) if starved_s > _STARVED_S else 0.0)
 
     def _excuse(self, now: float, deaf_s: float) -> None:
         grace_s = self._tuning.redial_s if deaf_s > _LINKS_LAST_S else self._quiet_s

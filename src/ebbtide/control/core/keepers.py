@@ -1,27 +1,34 @@
 """Which machines keep each job's fast copies.
 
-They are the machines of its workers, one more if those are too few, and any that hold its recorded copy. The allocator
-knows nothing of copies. A holder may go at once if the copy could then still lose another, as most coded copies can.
-Otherwise the job replaces its copy as soon as the holder is marked to go, and the release waits for that. A job that
-waits for machines cannot, so it gets an attempt on a holder, which only saves the copy.
+They are the machines of its workers, *outsiders* if those are too few, and any that hold its recorded copy. A job needs
+two machines, or enough for a code once its copies are *wide*. A code takes twice the processor time, so copies are wide
+only while the pool loses machines in waves, or once keepers have refused the job's whole ranks.
+
+The allocator knows nothing of copies. A holder may go at once if the copy could then still lose another, as most coded
+copies can. Otherwise the job replaces its copy as soon as the holder is marked to go, and the release waits for that. A
+job that waits for machines cannot, so it gets an attempt on a holder, which only saves the copy.
 
 A copy that is being made may use any keeper. So while a job makes copies, keepers are dismissed only at the moment that
 one is recorded, when the next cannot have begun.
 """
 
+import heapq
 from collections.abc import Iterable, Mapping
 
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.protocol.control import CopyRef
+from ebbtide.protocol.control import CopyRef, CopyWidth
 from ebbtide.protocol.peer import HOLDERS
+from ebbtide.runtime.coordinator import copies
 from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Plan
 
 HOLD_S = 45.0  # policy seconds for which a release may wait. So a copy costs one more billed minute at most
 MOST_SAVING_ATTEMPTS = 3  # for one copy
+# A pool has waves if so many machines, and this share of all, were preempted or lost within so many policy seconds.
+WAVE_MACHINES, WAVE_SHARE, WAVE_MEMORY_S = 3, 0.05, 3600.0
 
 
 class Keepers:
@@ -31,11 +38,17 @@ class Keepers:
         self._outbox, self._jobs, self._agents, self._ledger, self._speed = outbox, jobs, agents, ledger, speed
         self._leaving: set[str] = set()  # as in the last plan
         self._held_since: dict[str, float] = {}  # the empty machines whose release has been put off
+        self._lost_at: dict[str, float] = {}  # by machine, oldest first
+
+    def note_loss(self, now: float, machine: str) -> None:
+        """The machine has been given notice, or has vanished."""
+        self._lost_at.setdefault(machine, now)
 
     def spare_holders(self, now: float, plan: Plan) -> None:
         """Tells jobs which holders are to go, and takes those that a copy still needs out of the plan's releases."""
         agents, changed, self._leaving = self._agents, self._leaving ^ plan.leaving, plan.leaving
         known = self._ledger.machines
+        self._lost_at = {one: at for one, at in self._lost_at.items() if (now - at) * self._speed < WAVE_MEMORY_S}
         self._held_since = {one: at for one, at in self._held_since.items() if one in known and not agents.is_busy(one)}
         if not plan.release and not any(map(agents.kept_jobs, changed)):
             return
@@ -68,19 +81,29 @@ class Keepers:
         """Tells agents whether to keep the job's copies, and the job where. `found` have just reported a keeper."""
         agents, recorded = self._agents, job.work.copy
         chosen = set(job.tasks.held) if job.copies.are_wanted else set()
-        if chosen and sum(map(self._will_last, job.tasks.assigned)) < HOLDERS:
-            chosen.update(self._outsider(job))
+        width = self._width(job) if chosen else "own"
+        if chosen:
+            needed = HOLDERS if width == "own" else copies.WIDE_SHARDS
+            chosen.update(self._outsiders(job, needed - sum(map(self._will_last, job.tasks.assigned))))
         machines = chosen.union(recorded.holders if recorded else ())
         if job.has_tasks and job.copies.are_wanted is not False and not job.copies.has_new:
             machines.update(agents.keepers_of(job.full_id), found)
         job.copies.has_new = False
         agents.keep_copies(job.full_id, machines, recorded.stamp if recorded else None)
         addresses = {one: address for one in sorted(machines) if (address := agents.keeper_address(one, job.full_id))}
-        lasting = frozenset(filter(self._will_last, addresses))
+        lasting = frozenset(filter(self._will_last, addresses)) - job.context.slow_links.machines
         going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))
-        if (addresses, lasting, going) != (job.copies.keepers, job.copies.lasting, job.copies.going):
-            job.copies.keepers, job.copies.lasting, job.copies.going = addresses, lasting, going
+        told = job.copies
+        if (addresses, lasting, going, width) != (told.keepers, told.lasting, told.going, told.width):
+            told.keepers, told.lasting, told.going, told.width = addresses, lasting, going, width
             self._outbox.resend_directives([job.id])
+
+    def _width(self, job: Job) -> CopyWidth:
+        if (machines := len(self._agents.known)) < copies.FEWEST_CODED:
+            return "own"
+        if len(self._lost_at) >= max(WAVE_MACHINES, WAVE_SHARE * machines):
+            return "waves"
+        return "room" if job.copies.was_refused else "own"
 
     def _is_going(self, machine: str) -> bool:
         return machine not in self._ledger.by_state[State.UP] or machine in self._leaving
@@ -88,10 +111,13 @@ class Keepers:
     def _will_last(self, machine: str) -> bool:
         return not self._is_going(machine) and machine in self._ledger.reachable
 
-    def _outsider(self, job: Job) -> list[str]:
-        """The job stays with the one that it has. Otherwise a busy machine is best, since an idle one may soon go."""
-        agents = self._agents
+    def _outsiders(self, job: Job, count: int) -> list[str]:
+        """The job stays with those that it has. Otherwise a busy machine is best, since an idle one may soon go."""
+        agents, assigned, found = self._agents, job.tasks.assigned, list[str]()
         for machines in agents.keepers_of(job.full_id), agents.known:
-            if others := [one for one in machines if one not in job.tasks.assigned and self._will_last(one)]:
-                return [min(others, key=lambda one: (not agents.is_busy(one), agents.kept_jobs(one), one))]
-        return []
+            if len(found) < count:
+                others = (one for one in machines if one not in assigned and one not in found and self._will_last(one))
+                found += heapq.nsmallest(
+                    count - len(found), others, key=lambda one: (not agents.is_busy(one), agents.kept_jobs(one), one)
+                )
+        return found

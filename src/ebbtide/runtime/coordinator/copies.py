@@ -1,7 +1,8 @@
 """Decides whether a job makes fast copies, how often, and where each rank goes. See journal/fast-copies.md.
 
 A copy is a checkpoint whose ranks go to keepers. In a job on few machines each rank goes whole to its own machine and
-to another. In a wider one the copy is *coded*: each machine gets a shard of each rank. See journal/coded-copies.md.
+to another. In a wider one the copy is *coded*: each machine gets a shard of each rank. The controller may lend a job
+the machines that it lacks for that. See journal/coded-copies.md.
 
 The copy's output, files and manifest go to the store, where no reader sees them until a saved checkpoint follows. The
 copy counts once the controller has recorded it. Only then may the next begin, so keepers need room for two.
@@ -29,6 +30,8 @@ COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than
 FEWEST_CODED = 9  # machines. A code takes twice the processor time, and on fewer whole ranks outlast most waves too
 MOST_SHARDS = 20  # each costs a worker a connection. A job on more machines is coded in groups
 PARITY_SHARE = 3 / 8  # of the shards, so a group outlasts three in four of the waves that take a third of all machines
+WIDE_SHARDS = 16  # a job that may use other machines makes its own up to so many
+WAVES_PARITY_SHARE = 1 / 2  # once such waves do come. It takes the room of whole ranks, and outlasts 19 in 20
 SHUNNED_COPIES = 8  # a keeper that has refused a shard is left out of so many coded copies
 _MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
 _MOST_DOUBLINGS = 3
@@ -69,6 +72,10 @@ class Copies:
         if not self.is_wanted:
             return None
         return (self._refusal or None) if self.is_on else "no second machine is there to hold one"
+
+    @property
+    def are_refused(self) -> bool:
+        return self._failures > 1
 
     @property
     def is_on(self) -> bool:
@@ -147,6 +154,10 @@ class Copies:
         plan, recorded, self.began_at = self.plan, self.plan.recorded, now
         stamp, self._lasted = recorded.stamp if recorded else None, plan.lasting
         sound = sorted(plan.lasting.intersection(machines.values()).difference(self._shunned))
+        if plan.width != "own":  # the present holders come first, since they have the pages that have not changed
+            holders, others = recorded.holders if recorded else (), plan.lasting.difference(sound, self._shunned)
+            lent = sorted(others, key=lambda one: (one not in holders, one))[: max(WIDE_SHARDS - len(sound), 0)]
+            sound = sorted(sound + lent)
         is_coded = len(sound) >= FEWEST_CODED
         chosen = choose_groups(machines, sound) if is_coded else choose_keepers(machines, plan.lasting)
         addresses = plan.keepers if keeps and self.may_keep else {}
@@ -154,7 +165,7 @@ class Copies:
         orders = {}
         for task, some in chosen.items():
             keepers = {one: addresses[one] for one in some if one in addresses}
-            shards = data_shards(len(keepers)) if is_coded and keepers else 1
+            shards = data_shards(len(keepers), plan.width == "waves") if is_coded and keepers else 1
             orders[task] = KeepOrder(keepers, stamp, is_saved, with_mapped, shards)
         return orders
 
@@ -186,8 +197,8 @@ class Copies:
         return {holder: self.plan.keepers[holder] for holder in in_order}
 
 
-def data_shards(shards: int) -> int:
-    return shards - math.ceil(PARITY_SHARE * shards)
+def data_shards(shards: int, has_waves: bool = False) -> int:
+    return shards - math.ceil((WAVES_PARITY_SHARE if has_waves else PARITY_SHARE) * shards)
 
 
 def choose_groups(machines: Mapping[int, str], sound: list[str]) -> dict[int, list[str]]:

@@ -1,14 +1,19 @@
 """Takes the loads that a job reports to its policy, which recommends a size."""
 
+from msgspec import structs
+
 from ebbtide.autoscale.policy import Situation
 from ebbtide.control.core.failure_detector import SWAMPED_PACE_S
 from ebbtide.control.core.job import Job
 from ebbtide.model.load import Load
 from ebbtide.model.reference import with_reference
+from ebbtide.protocol.control import Broken
 from ebbtide.store.chunks import with_parity
+from ebbtide.transport.traffic import SLOW_BYTES_PER_S
 
 # At most this share of the time that a job may lose is kept for storing its end, or a young job would seem far behind.
 _ENDING_SHARE = 0.5
+_CHEAP_ROLLBACK_S = 90.0  # of iterations as slow as the link makes them. Even small ranks would take as long to move
 
 
 def update_load(job: Job, now: float, load: Load) -> None:
@@ -28,11 +33,28 @@ def update_load(job: Job, now: float, load: Load) -> None:
         if record.late:
             job.log.event(now, "late", record.late)
         return
+    if behind_slow_links := sorted(context.slow_links.machines.intersection(job.tasks.member_slots)):
+        load = structs.replace(load, slow_machines=sorted({*load.slow_machines, *behind_slow_links}))
+        _abandon_slow_links(job, load, behind_slow_links)
     is_due = job.sizing.is_due(now, load, context.speed, context.heartbeats.job_interval_s)
     if context.detector.is_swamped(now):
         is_due = now - max(job.sizing.decided_at, context.detector.began_at) >= SWAMPED_PACE_S
     if is_due and record.state == "running" and job.tasks.members:
         _run_policy(job, now, load)
+
+
+def _abandon_slow_links(job: Job, load: Load, machines: list[str]) -> None:
+    """A move would take the ranks through the slow link. So a job that is granted one goes back without them instead.
+
+    It does not if that would undo more work than the move could save.
+    """
+    record, tasks, newest = job.record, job.tasks, job.work.newest
+    if record.state != "running" or record.ran_untraced or not (left := sorted(set(machines) - tasks.assigned.keys())):
+        return
+    share = sum(tasks.member_slots[machine] for machine in left) / tasks.member_slots.total()
+    move_s = share * load.state_bytes / SLOW_BYTES_PER_S * job.context.speed  # at the very least
+    if (record.iteration - (newest.iteration if newest else 0)) * load.iteration_s <= max(move_s, _CHEAP_ROLLBACK_S):
+        job.attempt.mark_broken(Broken(f"the network link of {' and '.join(left)} is too slow for its ranks to move"))
 
 
 def _run_policy(job: Job, now: float, load: Load) -> None:
