@@ -4,10 +4,11 @@
     python -m benchmarks.copies --machines 2
 
 The cluster must be up, idle and at real speed, with a quota of one machine more, which is kept spare meanwhile. Without
-`--cluster`, one is started on this host, with one slot a machine. Without `--kill`, its cloud must be simulated.
+`--cluster`, one is started on this host, with `--slots` a machine. Without `--kill`, its cloud must be simulated.
 
     time lost      what the iterations that meet a copy or a save take beyond the others, from the third copy on
     rate           the job's state over the time from a copy's boundary until it is whole
+    memory         on one host: the PSS of all machines' processes over the state, as the median, mean and most
     work lost      the kill comes just before a copy is due, which is the worst moment
     iterating      from the kill until the next attempt has finished an iteration
     end            from the last iteration until the job has completed
@@ -26,6 +27,8 @@ import sys
 import time
 from itertools import pairwise
 from pathlib import Path
+
+import psutil
 
 from benchmarks.common import WAIT_S, make_parser, until, warm_cluster
 from benchmarks.network import namespaces
@@ -48,20 +51,24 @@ class Trial:
         self._workers = workers = machines * max(view.slots for view in until("a machine", self._idle_machines))
         self._iterations = round((given.seconds + AFTER_S) / given.step_s)
         params = {"blocks": workers * given.ranks, "mib": given.mib // given.ranks, "iterations": self._iterations}
-        params |= {"step_s": given.step_s / given.ranks, "changing": given.changing}
+        params |= {"step_s": given.step_s / given.ranks, "changing": given.changing, "meetings": given.meetings}
         self._job = self._client.submit(JOB, params, workers=workers, min_workers=workers, policy="fixed").id
         self._copies: dict[int, tuple[float, float]] = {}  # by iteration: when it was first seen, and how long it took
         self._saves: set[int] = set()
         self._disturbed: set[int] = set()  # the iterations that have met a copy or a save
 
     def run(self) -> dict[str, object]:
-        steady_until = self._given.seconds / self._given.step_s
+        steady_until, memory = self._given.seconds / self._given.step_s, []
         while self._status().iteration < steady_until:
             time.sleep(0.5)
+            if self._given.memory and len(self._copies) > WARM_COPIES:
+                memory.append(self._pss_mib() / (self._workers * self._given.mib))
         if len(self._copies) < WARM_COPIES + 2:
             sys.exit(f"the job made only {len(self._copies)} fast copies; give it more --seconds or --mib")
         gaps_s = [later - at for (at, _), (later, _) in pairwise(self._copies.values())]
         figures, iteration_s = self._steady_figures(statistics.median(gaps_s))
+        if memory:
+            figures["memory"] = [round(of(memory), 2) for of in (statistics.median, statistics.mean, max)]
         print("before the kill:", json.dumps(figures), file=sys.stderr, flush=True)
         # Gaps vary, and a kill just after the next copy would show almost no lost work.
         figures |= self._lose_machine(min(gaps_s[WARM_COPIES:]), iteration_s)
@@ -71,6 +78,13 @@ class Trial:
         figures |= {"end_s": time.monotonic() - ended_at, "right": self._client.result(self._job) == status.spec.blocks}
         self._client.delete(self._job)
         return {name: round(value, 2) if isinstance(value, float) else value for name, value in figures.items()}
+
+    def _pss_mib(self) -> float:
+        total = 0
+        for process in psutil.Process(self._cluster.service("cloud").pid).children(recursive=True):
+            with contextlib.suppress(psutil.Error):
+                total += process.memory_full_info().pss
+        return total / 2**20
 
     def _idle_machines(self):
         return [view for view in self._client.machines() if view.state == "up" and not view.jobs]
@@ -133,7 +147,7 @@ def _cluster(given: argparse.Namespace) -> contextlib.AbstractContextManager[Clu
     if given.cluster:
         return contextlib.nullcontext(attach(given.cluster))
     if not given.mbit:
-        return warm_cluster(machines, 1)
+        return warm_cluster(machines, given.slots)
     namespaces.isolate()
     own_cores = [[cores[~machine % len(cores)]] for machine in range(machines)]
     links = namespaces.Links(given.mbit, queue_ms=10.0, congestion="cubic", mtu=9000)
@@ -147,6 +161,9 @@ def main() -> None:
     parser.add_argument("--mib", type=int, default=256, help="of state for each worker")
     parser.add_argument("--ranks", type=int, default=1, help="for each worker")
     parser.add_argument("--changing", type=float, default=1.0, help="the share of the state that each step changes")
+    parser.add_argument("--slots", type=int, default=1, help="of each machine, without --cluster or --mbit")
+    parser.add_argument("--meetings", type=int, default=1, help="reductions in each step; 10000 make a tight job")
+    parser.add_argument("--memory", action="store_true", help="measure memory too, which slows the job")
     parser.add_argument("--step-s", type=float, default=0.5)
     parser.add_argument("--seconds", type=float, default=600.0, help="of iterations before the kill")
     parser.add_argument("--kill", metavar="COMMAND", help="ends the machine {machine}, whose address is {host}")

@@ -10,9 +10,9 @@ import ebbtide
 class Stir(ebbtide.Job):
     """Each step changes a share of the state, and then computes for `step_s` of processor time."""
 
-    def __init__(self, blocks, mib, iterations, step_s, changing, meetings=1):
+    def __init__(self, blocks, mib, iterations, step_s, changing, meetings=1, sleep_s=0):
         self.blocks, self.words, self.iterations, self.step_s = blocks, mib << 17, iterations, step_s
-        self.changing_words, self.meetings = int(changing * self.words), meetings
+        self.changing_words, self.meetings, self.sleep_s = int(changing * self.words), meetings, sleep_s
 
     def setup(self, block):
         words = np.random.default_rng(block.index).integers(1 << 62, size=self.words)
@@ -26,6 +26,8 @@ class Stir(ebbtide.Job):
             until = time.thread_time() + self.step_s / self.meetings
             while time.thread_time() < until:
                 sum(range(2000))
+        if self.sleep_s:
+            time.sleep(self.sleep_s)
         if block.index == 0:
             print(block.iteration, time.time(), flush=True)
         return block.iteration == self.iterations - 1
