@@ -78,3 +78,15 @@ def test_a_job_that_has_given_back_its_machines_asks_again_as_soon_as_another_en
     pool.until(lambda: pool.now > 300 and pool.ledger.held == 2, 600)
     del pool.jobs["other"]
     pool.until(lambda: job.size, 100)
+
+
+def test_machines_that_came_for_a_refused_pin_are_given_back_and_the_pin_is_granted_whole_later():
+    pool = Pool(capacity=[(0, 3), (3600, 4)])
+    pin(job := pool.start("job", SLOTS), 4 * SLOTS)
+    pool.until(lambda: pool.ledger.held == 3, 100)
+    pool.until(lambda: pool.ledger.held == 1, 500)
+    assert "gave back the machines that came for it" in pool.wait_of(job).reason
+    pool.run(3600 - pool.now)
+    assert job.size == SLOTS and pool.minutes < 60 + 30  # three machines throughout would be 180
+    pool.until(lambda: job.size != SLOTS, 2000)
+    assert job.size == 4 * SLOTS
