@@ -46,11 +46,11 @@ class SharedFolder:
     def log_file(self, machine: str) -> Path:
         return self.path / LOGS / f"{machine}.log"
 
-    def last_line(self, machine: str) -> str:
+    def last_line(self, machine: str) -> str | None:
         with contextlib.suppress(OSError), self.log_file(machine).open("rb") as log:
             log.seek(max(0, os.fstat(log.fileno()).st_size - _TAIL_BYTES))
             return log.read().decode(errors="replace").strip().rpartition("\n")[2]
-        return f"it left no log, so its node may not see {self.path}"
+        return None
 
     def tidy(self, tokens: Container[str], machines: Container[str]) -> None:
         """Removes the old files of all other launches and machines."""

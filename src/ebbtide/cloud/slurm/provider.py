@@ -209,7 +209,11 @@ class SlurmProvider:
         return [one for one in await self._listings.recent() if one.id in wanted and one.stage is Stage.ENDED]
 
     def _why_ended(self, one: Allocation) -> str:
-        return f"{one.state} on {one.node}: {self._folder.last_line(one.id)} (see {self._folder.log_file(one.id)})"
+        """Only a script that Slurm has tried to run can have failed for want of its log."""
+        if (said := self._folder.last_line(one.id)) is None and one.state not in ("FAILED", "COMPLETED"):
+            return f"{one.state} on {one.node}: Slurm ended the request before its script ran"
+        said = f"it left no log, so its node may not see {self._folder.path}" if said is None else said
+        return f"{one.state} on {one.node}: {said} (see {self._folder.log_file(one.id)})"
 
 
 def _instance(
@@ -220,5 +224,10 @@ def _instance(
         started_at = one.started_at if math.isfinite(one.started_at) else one.submitted_at
         return Instance(one.id, one.token, started_at, marked is None or one.id in marked, ends_at=ends_at)
     token = "" if one.is_held and not is_released else one.token
-    reason = "not yet considered" if is_released or one.reason == "None" else one.reason
+    if one.state == "CONFIGURING":
+        return Instance(one.id, token, one.submitted_at, queued=f"waits while Slurm powers up or prepares {one.node}")
+    reason = "None" if is_released else one.reason
+    if one.state != "PENDING":
+        reason = one.state if reason == "None" else f"{one.state}: {reason}"
+    reason = "not yet considered" if reason == "None" else reason
     return Instance(one.id, token, one.submitted_at, queued=f"waits in Slurm's queue ({reason})")
