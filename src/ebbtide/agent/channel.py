@@ -40,6 +40,7 @@ class JobSettings(Struct, frozen=True):
     lifeline: int = -1  # the inherited descriptor of `lifeline.create`
     store_file: str | None = None  # see `runtime.store_settings`
     isolation_obstacle: str = ""  # as in the agent's settings
+    software: str | None = None  # the host's folder for the job's environment
 
 
 class Announce(Struct, frozen=True, tag=True):

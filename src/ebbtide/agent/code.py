@@ -11,6 +11,7 @@ from itertools import chain
 from pathlib import Path
 from typing import IO
 
+from ebbtide.agent import environments
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.trouble import Trouble
 from ebbtide.job.api import JobError
@@ -30,8 +31,8 @@ READ_AHEAD_BYTES = 4 * CHUNK_BYTES
 _FAULTS_OF_A_BUNDLE = errno.ENAMETOOLONG, errno.ENOTDIR, errno.EISDIR, errno.EEXIST  # no machine would do better
 
 
-def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
-    """Waits for as long as the store is down. `folder` appears whole or not at all.
+def fetch(launch: LaunchSpec, network: Network, folder: Path, software: str | None = None) -> None:
+    """Waits for as long as the store is down. `folder` appears whole or not at all. `software` is for the environment.
 
     Raises JobError or DamagedError, or OSError for a fault of the machine.
     """
@@ -45,8 +46,12 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path) -> None:
             print(f"ebbtide: the job's code cannot be fetched for now: {cause}; trying again", file=sys.stderr)
         warned = True
 
-    store, staging = RetryingStore(launch.blobs, network, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
-    code = _download(store, launch, on_trouble)
+    store = RetryingStore(launch.blobs, network, on_trouble)
+    if software:
+        environments.fetch(store, Path(software))
+    if folder.is_dir():
+        return
+    code, staging = _download(store, launch, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
     try:
         _unpack(code, staging, launch)
         if files := read_bundle_index(staging).files:

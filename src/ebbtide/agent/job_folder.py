@@ -27,16 +27,17 @@ class JobFolder:
     """Made by a job's template, for the folder that holds the shipped files, `code`. It discards any that it doubts."""
 
     def __init__(self, code: Path) -> None:
-        self._code = code
+        self._code, self._other_marks = code, tuple[Path, ...]()
         self._mark = next(code.parent.glob(f"{_MARK}*"), code.parent / f"{_MARK}{secrets.token_hex(4)}")
         if not self._mark.exists():
             remove_tree(code)
             code.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
             self._mark.touch()
 
-    def fetched(self) -> None:
+    def fetched(self, *other_marks: Path) -> None:
+        self._other_marks = other_marks
         make_mark(self._mark, self._code)
 
     def check(self, *task_folders: Path) -> None:
         """Raises `FileNotFoundError`, which ends a task through no fault of its job."""
-        check_present(self._mark, self._code, *task_folders)
+        check_present(self._mark, self._code, *self._other_marks, *task_folders)

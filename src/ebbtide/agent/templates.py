@@ -22,7 +22,7 @@ from typing import NoReturn
 
 import msgspec
 
-from ebbtide.agent import code, lifeline
+from ebbtide.agent import code, environments, lifeline
 from ebbtide.agent.channel import (
     MAX_MESSAGE_BYTES,
     Announce,
@@ -96,9 +96,11 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
         failure = None
-        if not Path(settings.folder).is_dir():
+        if software := Path(settings.software) if settings.software else None:
+            environments.hold(software)
+        if software or not Path(settings.folder).is_dir():
             failure = _fetch_in_child(channel, settings, network)
-            folder.fetched()
+            folder.fetched(*([environments.mark_in(software)] if software else []))
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
             supervisor_pid = supervisor.fork_supervised(channel, request.folder)
@@ -162,6 +164,7 @@ def _run_task(
             cores=settings.cores,
             serving=serving,
             code=Path(settings.folder),
+            software=os.path.realpath(f"{settings.software}/{environments.TREE}") if settings.software else None,
             code_failure=failure,
             scratch=scratch,
             coordinated_by=coordinated_by,
@@ -204,7 +207,7 @@ def _fetch_in_child(channel: socket.socket, settings: JobSettings, network: Netw
             probe = store_probe(settings.launch, network)
             report_calls_to(lambda trouble: tell(channel, _store_called(trouble)), probe)
             try:
-                code.fetch(settings.launch, network, Path(settings.folder))
+                code.fetch(settings.launch, network, Path(settings.folder), settings.software)
             except DamagedError as error:
                 os.write(theirs, msgspec.msgpack.encode(error.trouble))
             except JobError as error:

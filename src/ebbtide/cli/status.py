@@ -150,7 +150,8 @@ def _load(job: api.JobSummary) -> str | None:
 def _needs(spec: JobSpec) -> str:
     threads = f"{spec.threads} threads" if spec.threads > 1 else None
     memory = f"up to {size_text(spec.rank_bytes)}" if spec.rank_bytes else None
-    return ", ".join(filter(None, [threads, memory, spec.python.path if spec.python else None]))
+    shipped = spec.environment and f"{spec.environment.roots[0]} (shipped, {spec.environment.sha256[:12]})"
+    return ", ".join(filter(None, [threads, memory, shipped or (spec.python.path if spec.python else None)]))
 
 
 def _parameters(spec: JobSpec) -> str:

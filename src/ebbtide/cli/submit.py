@@ -84,6 +84,9 @@ _JOB_OPTIONS = [
     ),
     click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
+    click.option(
+        "--environment", metavar="DIR", help="Ship this conda or virtual environment, and run in it. Hosts keep it."
+    ),
     folders_option,
     own_option,
     unsaved_option,

@@ -26,6 +26,7 @@ from ebbtide.job import packages
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.environment import submitted, threads_asked
 from ebbtide.job.loading import own_folders
+from ebbtide.job.loading.environment import NO_ENVIRONMENT, Located, Packing, locate, pack_software
 from ebbtide.job.loading.program import PACKAGE_MARK, split_target
 from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.job.params import pack, same
@@ -36,6 +37,7 @@ from ebbtide.job.spec import (
     MAX_THREADS,
     MAX_WORKERS,
     Folders,
+    Interpreter,
     JobSpec,
     Limits,
     Variables,
@@ -64,6 +66,7 @@ class JobConfig(Struct, frozen=True):
     threads: Annotated[int, Meta(ge=1, le=MAX_THREADS)] | None = None  # as `--threads`
     memory: str | None = None  # as `--memory`
     python: str | None = None  # as `--python`
+    environment: str | None = None  # as `--environment`
     stretch: Annotated[float, Meta(ge=1)] | None = None  # as `--stretch`
     reference_s: Annotated[float, Meta(gt=0)] | None = None  # as `--reference-time`, in seconds
     reference_iterations: Size | None = None  # as `--reference-iterations`
@@ -97,6 +100,8 @@ def load_job_config(target: str) -> JobConfig:
     config = structs.replace(config, unsaved=unsaved.absolute(config.unsaved, os.path.dirname(target)))
     beside = partial(os.path.join, os.path.dirname(target))
     config = structs.replace(config, own=[beside(os.path.expanduser(folder)) for folder in config.own])
+    if config.environment:
+        config = structs.replace(config, environment=beside(os.path.expanduser(config.environment)))
     if config.command:
         stdin = config.stdin and beside(config.stdin)
         return structs.replace(config, directory=beside(config.directory or "."), stdin=stdin)
@@ -157,7 +162,10 @@ def check_params(params: dict[str, Any]) -> dict[str, Any]:
 
 
 def prepare(
-    config: JobConfig, saved_params: dict[str, Any] | None = None, planning: Callable[..., Plan] = operator.call
+    config: JobConfig,
+    saved_params: dict[str, Any] | None = None,
+    planning: Callable[..., Plan] = operator.call,
+    packing: Packing = pack_software,
 ) -> api.Submission:
     """Builds the job once, in a fresh process, which finds its mistakes before a machine is paid for.
 
@@ -181,9 +189,12 @@ def prepare(
     if config.threads is None and (threads := threads_asked(given)) > 1:
         config = structs.replace(config, threads=threads)
         remarks.append(f"Each worker takes {threads} cores, as OMP_NUM_THREADS asks; --threads chooses another number")
+    software = NO_ENVIRONMENT if config.environment is None else locate(config.environment)
+    if software.roots:
+        variables |= {"PATH": _with_first(software.roots[0] / "bin", variables.get("PATH", os.defpath))}
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
-        return _prepare_program(config, config.command, environment, planning)
+        return _prepare_program(config, config.command, environment, planning, software, packing)
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     if config.variables not in (None, "new"):
@@ -192,12 +203,13 @@ def prepare(
             "Its one value is `new`; keep in `state` whatever the new job needs"
         )
     params = (saved_params or {}) | check_params(config.params)
-    python = None if config.python is None else own_python(config.python)
+    named = config.environment if config.python is None else config.python
+    python = None if named is None else _as_shipped(own_python(named), software)
     optional = params.keys() - config.params.keys()
     target, interpreter = as_file(config.target), python.path if python else sys.executable
     own = own_folders.as_typed(config.own)
     chosen, built = first_build.build(
-        target, config.include, params, optional, given, interpreter, planning, paths, own
+        target, config.include, params, optional, given, interpreter, planning, paths, own, software
     )
     entry, blocks = built.project.entry, built.blocks
     if blocks > MAX_RANKS:
@@ -224,7 +236,22 @@ def prepare(
         after=config.after,
         files_from=config.files_from,
     )
-    return with_files(submission, chosen, built.inputs)
+    return with_files(submission, chosen, built.inputs, packing(software))
+
+
+def _with_first(folder: Path, search_path: str) -> str:
+    """As activating an environment would do, unless that has been done."""
+    return (
+        search_path if folder in (Path(one).resolve() for one in search_path.split(":")) else f"{folder}:{search_path}"
+    )
+
+
+def _as_shipped(python: Interpreter, software: Located) -> Interpreter:
+    """A Python of the environment gets its real paths, by which machines know it."""
+    folder, name = os.path.split(python.path)
+    if not software.holds(path := Path(folder).resolve() / name):
+        return python
+    return structs.replace(python, path=str(path), folders=[*map(os.path.realpath, python.folders)], is_ebbtides=False)
 
 
 def _outside_imports(chosen: Plan, built: first_build.BuildReport) -> set[str]:
@@ -243,19 +270,25 @@ def count_ranks(config: JobConfig) -> int:
 
 
 def _prepare_program(
-    config: JobConfig, command: list[str], environment: api.Environment, planning: Callable[..., Plan]
+    config: JobConfig,
+    command: list[str],
+    environment: api.Environment,
+    planning: Callable[..., Plan],
+    software: Located,
+    packing: Packing,
 ) -> api.Submission:
     ranks = count_ranks(config)
     spec = _spec(structs.replace(config, workers=config.workers or ranks), ranks)
     directory, own = config.directory or ".", own_folders.as_typed(config.own)
     program, files = plan_program(
-        command, directory, config.include, config.stdin, environment.variables, planning, own
+        command, directory, config.include, config.stdin, environment.variables, planning, own, software
     )
+    program = structs.replace(program, python=program.python and _as_shipped(program.python, software))
     spec = structs.replace(spec, program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)
     submission = api.Submission(spec, b"", environment=environment, after=config.after, files_from=config.files_from)
-    return with_files(submission, files, ())
+    return with_files(submission, files, (), packing(software))
 
 
 def with_streamed_input(submission: api.Submission) -> api.Submission:

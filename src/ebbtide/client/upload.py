@@ -21,6 +21,7 @@ from ebbtide.client.own_output import output_files
 from ebbtide.client.transport import Transport
 from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.loading import shipping
+from ebbtide.job.loading.environment import Archive
 from ebbtide.job.loading.plain_files import Version, version_of
 from ebbtide.job.loading.whole_folder import Plan
 from ebbtide.job.numerics import describe_dtype
@@ -28,6 +29,7 @@ from ebbtide.job.tiles import Box, slabs, whole
 from ebbtide.job.values import checksum
 from ebbtide.protocol import api
 from ebbtide.protocol.data import SKIPPED_UPLOAD, Upload, UploadRequest
+from ebbtide.store import environments
 from ebbtide.store.blobs import Buffer, Objects
 from ebbtide.store.bundle import INDEX_MEMBER, BundleIndex, StoredInput
 from ebbtide.store.chunks import CHUNK_BYTES, STRIPE_CHUNKS, ChunkWriter
@@ -41,6 +43,7 @@ class LargeFiles(Struct, frozen=True):
     files: Plan | None  # None if they are in the submission's `code`
     inputs: Sequence[InputFile]
     versions: dict[str, Version] = {}  # as in `Plan`
+    software: Archive | None = None
 
 
 class Packed(Struct):
@@ -73,8 +76,10 @@ class DiscardedObjects:
         raise LookupError(key)
 
 
-def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFile]) -> api.Submission:
-    """Adds the job's files and inputs to a submission that has no code yet."""
+def with_files(
+    submission: api.Submission, files: Plan, inputs: Sequence[InputFile], software: Archive | None = None
+) -> api.Submission:
+    """Adds the job's files, inputs and environment to a submission that has no code yet."""
     is_large = files.size + len(files.plain) * shipping.ITEM_BYTES > INLINE_BYTES
     files = replace(files, own_logs=frozenset(output_files()))
     # A job's constructor may have written an input anew, under the name that the last job of its array has used.
@@ -84,9 +89,11 @@ def with_files(submission: api.Submission, files: Plan, inputs: Sequence[InputFi
         contents = "" if is_large else shipping.write(files, code)
         files.packed.clear()
         packed = files.packed[key] = Packed(code.getvalue(), contents)
-    submission = with_contents(structs.replace(submission, code=packed.code), packed.contents)
-    large = LargeFiles(files if is_large else None, inputs, files.versions) if is_large or inputs else None
-    return Prepared(**structs.asdict(submission), plan=files, packed=packed, large=large)
+    spec = structs.replace(submission.spec, environment=software.spec if software else None)
+    submission = with_contents(structs.replace(submission, spec=spec, code=packed.code), packed.contents)
+    large = LargeFiles(files if is_large else None, inputs, files.versions, software)
+    has_large = is_large or inputs or software
+    return Prepared(**structs.asdict(submission), plan=files, packed=packed, large=large if has_large else None)
 
 
 def with_contents(submission: api.Submission, contents: str) -> api.Submission:
@@ -129,7 +136,10 @@ def _uploaded(
     request = msgspec.json.encode(UploadRequest(submission.spec, size + size // STRIPE_CHUNKS))
     begun = msgspec.json.decode(transport.request("POST", "/v1/uploads", request, key, api.COPY_S), type=Upload)
     try:
-        catalog, contents = _store(objects_to_write(transport, begun) if begun.name else DiscardedObjects(), large)
+        objects = objects_to_write(transport, begun) if begun.name else DiscardedObjects()
+        catalog, contents = _store(objects, large)
+        if large.software and begun.wants_environment:
+            environments.upload(objects, large.software.file)
         compared = msgspec.msgpack.encode([contents or submission.environment.contents, catalog.inputs])
         rest = with_contents(submission, checksum([compared]))
         yield structs.replace(rest, code=with_index(submission.code, catalog), upload=begun.name or SKIPPED_UPLOAD)

@@ -63,6 +63,17 @@ class Program(Struct, frozen=True):
     start: str = ""
 
 
+class ShippedEnvironment(Struct, frozen=True):
+    """A conda or virtual environment that machines fetch."""
+
+    roots: list[str]  # its real path, and that of a virtual environment's own Python unless that is the system's
+    sha256: str  # of its archive
+    size_bytes: int  # likewise
+
+    def holds(self, real_path: str) -> bool:
+        return any(f"{real_path}/".startswith(f"{root}/") for root in self.roots)
+
+
 class JobSpec(Struct, frozen=True):
     """What was submitted: the job's code, its arguments and how to size it."""
 
@@ -89,6 +100,16 @@ class JobSpec(Struct, frozen=True):
     own: list[str] = []  # the real paths of further folders that the bundle has, and that the job may change
     folders: Folders | None = None  # by default one, which is read-only if the cluster has no shared folder
     unsaved: list[str] = []  # absolute paths or patterns that the job may change, with no rollback
+    environment: ShippedEnvironment | None = None
+
+    @property
+    def interpreter(self) -> Interpreter | None:
+        """The Python that it runs, unless that is simply the one of each machine's Ebbtide."""
+        return self.program.python if self.program else self.python
+
+    @property
+    def ships_python(self) -> bool:
+        return bool(self.environment and self.interpreter and self.environment.holds(self.interpreter.path))
 
     @property
     def code(self) -> str:

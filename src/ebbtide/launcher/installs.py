@@ -14,13 +14,13 @@ def installs_for(spec: JobSpec) -> list[str]:
     """The paths that must last for as long as a rank that starts on this host."""
     if _runs_on_our_python(spec):
         return [str(Path(msgspec.__file__).parents[1]), str(Path(__file__).parents[1])]
-    python = spec.program.python if spec.program else spec.python
+    python = None if spec.ships_python else spec.interpreter
     return [python.path] if python and os.path.isabs(python.path) and os.path.exists(python.path) else []
 
 
 def unrecorded_installs(spec: JobSpec, head: bytes) -> list[str]:
     """For a rank whose release recorded none. The link to MPICH in its home shows where that release was installed."""
-    python = spec.program.python if spec.program else spec.python
+    python = spec.interpreter
     if not (python.is_ebbtides if python else spec.program is None):
         return installs_for(spec)
     return [os.fsdecode(entry.target) for entry in decode(head).home if entry.path == b"/mpi/libmpi.so.12"]

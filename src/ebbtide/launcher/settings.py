@@ -45,4 +45,5 @@ class Settings:
     read_streamed_input: Callable[[int], bytes | None]  # see `store/streamed_input.py`; called on a thread
     open_input: Callable[[ReadInput], Opened]  # called on a thread
     isolation: Isolation | None = None  # unless the job is an operator's
+    software: str | None = None  # the host's copy of the job's environment
     has_inputs: bool = False

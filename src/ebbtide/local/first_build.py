@@ -22,6 +22,7 @@ from ebbtide.directory.shipped import MIRRORED_AT, Shipped
 from ebbtide.job.api import JobError
 from ebbtide.job.inputs import InputFile
 from ebbtide.job.loading import shipping, whole_folder
+from ebbtide.job.loading.environment import NO_ENVIRONMENT, Located, with_links
 from ebbtide.job.loading.ignoring import IGNORE_FILE, IgnoreFile
 from ebbtide.job.loading.project import Project, find_project
 from ebbtide.job.loading.whole_folder import HELD_PREFIX, ON_SECRETS, Plan, size_of, too_much
@@ -56,16 +57,18 @@ def build(
     planning: Callable[..., Plan] = operator.call,
     unsaved: Sequence[str] = (),
     own: Sequence[Path] = (),
+    environment: Located = NO_ENVIRONMENT,
 ) -> tuple[Plan, BuildReport]:
     """Also returns the files to ship. See `Order` for the arguments."""
     variables = {**variables, **python_path(variables)}
     project = find_project(target, [entry for entry in variables.get("PYTHONPATH", "").split(os.pathsep) if entry])
-    chosen = planning(Project.plan, project, include, own)
+    chosen = planning(Project.plan, project, include, own, environment.roots)
     order = Order(project, project.places(chosen), dict(params), set(optional), variables, python, list(unsaved))
     with exiting_on_termination(), ExitStack() as cleanup:
         scratch = Path(tempfile.mkdtemp(prefix=HELD_PREFIX, dir=visible_temporary())).resolve()
         cleanup.callback(remove_tree, scratch)
         built, inputs, reached = fresh.call(partial(_build, scratch, chosen, order), project.root, may_fork=True)
+        chosen = with_links(chosen, environment, own)  # the build has used the environment itself
         _check_reached(chosen, {path for path in map(Path, reached) if path.parent != project.root})
         named = {(project.file.parent / pattern).resolve() for pattern in include}
         chosen = _without(chosen, {Path(one.path).resolve() for one in inputs} - named - {project.file.resolve()})

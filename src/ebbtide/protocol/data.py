@@ -69,6 +69,7 @@ class Upload(Struct, frozen=True):
     name: str | None  # None if the key has made a job already, so that nothing needs to be stored
     folder: str | None = None  # as in `SavedCheckpoint`
     marker: str = ""  # the key of an object beside the upload's, by which a client can recognise that folder
+    wants_environment: bool = False  # the store lacks the spec's environment
 
 
 class InputPiece(Struct, frozen=True):

@@ -28,6 +28,7 @@ class TaskContext:
     # Tells the agent the address and number of the worker's coordinator, to ask when the lease runs low.
     coordinated_by: Callable[[str, int], None] = lambda address, task: None
     code: Path = Path()  # the machine's copy of the job's shipped files
+    software: str | None = None  # the host's copy of the job's environment
     code_failure: Trouble | None = None  # what is wrong with those files, if the job cannot run
     slowdown: Callable[[], float] = lambda: 1.0  # of a simulated machine
     show: Callable[[Printout], None] = lambda printout: None  # passes output to the live log, without blocking

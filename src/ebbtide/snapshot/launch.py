@@ -12,6 +12,7 @@ from ebbtide.snapshot.setup import TEMPORARY, Command
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.template import Template
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.view import AT_CWD
 
 
 def launch(tree: Tree, command: Command, template: Template | None) -> None:
@@ -76,14 +77,17 @@ def _execute(tree: Tree, task: Task, command: Command) -> None:
         stub.call(task, "umask", command.umask)
     if command.stack_bytes is not None:
         limits.set_stack(task.tid, command.stack_bytes)
-    strings, tables = bytearray(), []
-    for texts in command.argv, [f"{name}={value}" for name, value in command.env.items()]:
+    strings, tables, argv, path = bytearray(), [], command.argv, command.argv[0]
+    if tree.setup.software:  # the tracer does not stop its own calls, so it leads this one there itself
+        host, words, _ = plain.interpreter_of(tree, task, tree.view.resolve(task, AT_CWD, path, True)[0], path)
+        argv, path = [*map(os.fsdecode, words), *argv[1:]], tree.view.inside(host)
+    for texts in argv, [f"{name}={value}" for name, value in command.env.items()]:
         addresses = []
         for text in texts:
             addresses.append(stub.DATA_AT + len(strings))
             strings += os.fsencode(text) + b"\0"
         tables.append(struct.pack(f"{len(addresses) + 1}Q", *addresses, 0))
-    program = plain.before_exec(task, command.argv[0], tree.path_for_stub(command.argv[0]))
+    program = plain.before_exec(task, argv[0], tree.path_for_stub(path))
     try:
         task.write(stub.DATA_AT, bytes(strings))
         stub.call(task, "execve", program, *tables)

@@ -129,20 +129,14 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
         differs = proc_counters.must_be_corrected(tree, first.host) or plain_ids.SHOWS_IDS.fullmatch(first.host)
         if differs and (copy := proc_copies.to_open(tree, task, first.host)):
             on_host[first.argument] = copy
-    if name != "execve" or not _start_interpreter(tree, task, registers, first):
+    if name != "execve" or not start_interpreter(tree, task, registers, first):
         rewrite_paths(tree, task, name, registers, paths, on_host)
 
 
-def _start_interpreter(tree: Tree, task: Task, registers: Registers, script: NamedPath) -> bool:
+def start_interpreter(tree: Tree, task: Task, registers: Registers, script: NamedPath) -> bool:
     """Does the kernel's work for a script whose interpreter the kernel would not find. False for any other program."""
-    program, words, needs_namespaces = script.host, [os.fsencode(script.text)], False
-    for _ in range(_MOST_INTERPRETERS):
-        if not (line := _INTERPRETER.match(_first_bytes(program))):
-            break
-        words[:0] = filter(None, [line[1], line[2].rstrip(b" \t")])
-        program, differs, *_ = tree.view.resolve(task, AT_CWD, os.fsdecode(line[1]), True)
-        needs_namespaces |= differs
-    if not needs_namespaces:
+    program, words, is_out_of_reach = interpreter_of(tree, task, script.host, script.text)
+    if not is_out_of_reach:
         return False
     given, argv = list[int](), registers.arguments[1]
     while argv and (pointer := task.read_words(argv + 8 * len(given), 1)[0]):
@@ -152,8 +146,24 @@ def _start_interpreter(tree: Tree, task: Task, registers: Registers, script: Nam
     added = itertools.accumulate((len(word) + 1 for word in words[:-1]), initial=at + 8 * count)
     task.write_anywhere(at, struct.pack(f"{count}q", *added, *given[1:], 0) + texts)
     task.change_arguments(registers, {1: at})
-    tree.replace_arguments(task, registers, {0: os.fsencode(program) + b"\0"})
+    tree.replace_arguments(
+        task, registers, {0: os.fsencode(program if tree.plain else tree.view.inside(program)) + b"\0"}
+    )
     return True
+
+
+def interpreter_of(tree: Tree, task: Task, program: str, name: str) -> tuple[str, list[bytes], bool]:
+    """Follows scripts' first lines. Returns the host's path of what runs in the end, the words that replace the
+    program's `name`, and whether the kernel would go astray.
+    """
+    words, is_out_of_reach = [os.fsencode(name)], False
+    for _ in range(_MOST_INTERPRETERS):
+        if not (line := _INTERPRETER.match(_first_bytes(program))):
+            break
+        words[:0] = filter(None, [line[1], line[2].rstrip(b" \t")])
+        program, differs, is_redirected = tree.view.resolve(task, AT_CWD, os.fsdecode(line[1]), True)
+        is_out_of_reach |= is_redirected or (differs and tree.plain)
+    return program, words, is_out_of_reach
 
 
 def _first_bytes(program: str) -> bytes:

@@ -20,6 +20,7 @@ The checkpoint store holds large objects, which are never overwritten:
     page_streams        how those pages are laid out and compressed, and which earlier streams are built on
     progress            lets another worker go on with an upload
     shared_chunks       the base image, which a machine's workers fetch once for all
+    environments        the software that jobs ship, stored once for each owner
     mapped_files        the libraries that images need, which jobs share
     published           a checkpoint's result and output, as clients read them
     bundle              a job's large input files; `streamed_input` is a program's standard input

@@ -18,6 +18,7 @@ from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.saved_work import SavedWork
 from ebbtide.control.shell.health import Health
 from ebbtide.job.spec import CheckpointRef
+from ebbtide.store import environments
 from ebbtide.store.blobs import Blobs, BlobsError
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.edits import EditedFile
@@ -154,6 +155,7 @@ class Scrubber:
                     scrub.streams([file.stored for file in files if file.stored])
         if stored.may_run_again:
             scrub_entries(scrub, self._blobs, stored.full_id)
+            environments.scrub_own(scrub, self._blobs, stored.full_id)
         for links in stored.kept_output:
             scrub.output(links)
         scrub.finish()

@@ -10,18 +10,22 @@ from ebbtide.base.cluster_files import ClusterFiles
 from ebbtide.job.api import JobError
 
 # Ranks always see the machine's own files there. See `snapshot/stand_in.py`.
-_MACHINES = "usr", "lib", "lib64", "bin", "sbin", "etc", "proc", "sys", "dev"
+MACHINES = "usr", "lib", "lib64", "bin", "sbin", "etc", "proc", "sys", "dev"
 
 
 def as_typed(folders: Sequence[str]) -> list[Path]:
     """Absolute paths that still lead through their links, which are shipped too. Raises `JobError`."""
-    here = os.environ.get("PWD", "")
-    here = here if os.path.isabs(here) and os.path.realpath(here) == os.getcwd() else os.getcwd()
-    paths = [Path(here, os.path.expanduser(folder)) for folder in folders]
+    paths = list(map(typed_path, folders))
     for folder, path in zip(folders, paths, strict=True):
         if why := _why_not(folder, path):
             raise JobError(f"the job cannot own {folder!r}: {why}")
     return paths
+
+
+def typed_path(folder: str) -> Path:
+    here = os.environ.get("PWD", "")
+    here = here if os.path.isabs(here) and os.path.realpath(here) == os.getcwd() else os.getcwd()
+    return Path(here, os.path.expanduser(folder))
 
 
 def real_paths(folders: Sequence[Path]) -> list[Path]:
@@ -37,7 +41,7 @@ def _why_not(folder: str, path: Path) -> str | None:
         return "there is no such folder; make it first"
     if not path.is_dir():
         return "it is not a folder; name the folder that holds it"
-    if (real := path.resolve()) == Path("/") or real.parts[1] in _MACHINES:
+    if (real := path.resolve()) == Path("/") or real.parts[1] in MACHINES:
         return "it belongs to each machine's system"
     if real in ClusterFiles(Path("/")):
         return "it belongs to a cluster, whose files hold its secrets"

@@ -25,12 +25,12 @@ class Project:
     folders: list[Path]  # that are shipped whole. The first has the job's file
     import_folders: dict[str, Path]  # the real path of each entry of the import path that belongs to the project
 
-    def plan(self, include: Sequence[str] = (), own: Sequence[Path] = ()) -> Plan:
+    def plan(self, include: Sequence[str] = (), own: Sequence[Path] = (), apart: Sequence[Path] = ()) -> Plan:
         """The patterns of `include` start from the folder of the job's file."""
         home, *others = self.folders
         start = self.file.parent.relative_to(home)
         patterns = [str(start / pattern) for pattern in (self.file.name, *include)]
-        return plan_folder(home, patterns, others, has_inputs=True, own=own)
+        return plan_folder(home, patterns, others, has_inputs=True, own=own, apart=apart)
 
     def places(self, chosen: Plan) -> dict[str, str]:
         """The job's `JobSpec.import_folders`."""

@@ -53,6 +53,10 @@ def check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"threads must be from 1 to {MAX_THREADS}, and rank_bytes from 0 to {MAX_RANK_BYTES}")
     if (start := spec.program.start if spec.program else spec.entry).startswith("/") or ".." in start.split("/"):
         raise InvalidError(f"{start[:200]!r} must be a path within the job's files, with no `..`")
+    if (one := spec.environment) and not (
+        one.roots and re.fullmatch("[0-9a-f]{64}", one.sha256) and one.size_bytes > 0
+    ):
+        raise InvalidError("an environment needs its paths, and its archive's size and SHA-256 in lower-case hex")
     _check_limits(spec.limits, spec)
     try:
         make_policy(spec.policy, spec.policy_options)

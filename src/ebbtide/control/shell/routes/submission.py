@@ -3,6 +3,7 @@
 import asyncio
 import mmap
 import secrets
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
 
@@ -27,6 +28,7 @@ from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol import api
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.data import RENEW_HOLD_S, Upload, UploadRequest
+from ebbtide.store import environments
 from ebbtide.store.bundle import FILES_SUFFIX, copy_large_files
 from ebbtide.store.chunks import CHUNK_BYTES
 from ebbtide.store.origin import OlderJobError, copy_states, size_of_copy
@@ -86,8 +88,11 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     await call.leader.committed()
     code_key = records.code_key(owner, upload)
     if twin:
-        await _copy_upload(call, twin, upload, code_key)
+        await _fill_upload(call, upload, f"job {twin.id}", copy_large_files, twin.code_key, checksum, code_key)
     await call.stored(lambda: put_twice(call.leader.resources.blobs, code_key, [submission.code]))
+    if spec.environment:
+        arguments = owner, call.caller.name, spec.environment.sha256, code_key
+        await _fill_upload(call, upload, "its environment", environments.attach, *arguments)
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
@@ -115,17 +120,19 @@ async def _twin(call: Call, submission: api.Submission, checksum: str) -> tuple[
     raise NoSuchUploadError(f"you have no job {submission.upload_of!r:.100} with this `code`; upload the files")
 
 
-async def _copy_upload(call: Call, twin: Job, upload: str, code_key: str) -> None:
-    def copy() -> str | None:
+async def _fill_upload(call: Call, upload: str, what: str, fill: Callable[..., None], *arguments: str) -> None:
+    """`fill` takes the store and the arguments. If what it needs is lost, the upload is given up."""
+
+    def attempt() -> str | None:
         try:
-            copy_large_files(call.leader.resources.blobs, twin.code_key, twin.submitted.code_checksum, code_key)
+            fill(call.leader.resources.blobs, *arguments)
         except DamagedError as error:
             return str(error)
         return None
 
-    if damage := await call.stored(copy, call.leader.copies):
+    if damage := await call.stored(attempt, call.leader.copies):
         await call.leader.apply(lambda _: call.core.uploads.abandon(upload, call.caller.name))
-        raise NoSuchUploadError(f"the files of job {twin.id} are damaged or deleted: {damage}; upload them again")
+        raise NoSuchUploadError(f"the files of {what} are damaged or deleted: {damage}; upload them again")
 
 
 def _changed_variables(old: api.Environment | None, new: api.Environment) -> list[str]:
@@ -149,19 +156,25 @@ async def begin_upload(call: Call) -> Upload:
     def begin(now: float) -> str | None:
         return None if must_wait(now) else call.core.uploads.begin(now, job, call.caller.name)
 
-    waits_until = call.now + api.COPY_S / 2
+    def bytes_to_ship() -> int:
+        return (
+            shipped.size_bytes if shipped and not environments.is_stored(blobs, call.caller.name, shipped.sha256) else 0
+        )
+
+    waits_until, shipped, blobs = call.now + api.COPY_S / 2, request.spec.environment, call.leader.resources.blobs
     while True:
         if not await call.apply([job], is_new):
             return Upload(None)
         if not must_wait(call.now):
-            await check_room(call, request.size)
+            lacking_bytes = await call.stored(bytes_to_ship)
+            await check_room(call, request.size + 2 * lacking_bytes)  # which are copied out of the upload
             if name := await call.leader.apply(begin):
                 break
         await asyncio.sleep(_TURN_POLL_S)
     await call.leader.committed()
     marker = f"{records.code_key(full_id(job, name), name)}{FILES_SUFFIX}begun-{secrets.token_hex(8)}"
-    await call.stored(lambda: call.leader.resources.blobs.put(marker, []))
-    return Upload(name, store_folder(call), marker)
+    await call.stored(lambda: blobs.put(marker, []))
+    return Upload(name, store_folder(call), marker, wants_environment=bool(lacking_bytes))
 
 
 async def write_object(call: Call) -> None:
