@@ -5,19 +5,23 @@ import base64
 import contextlib
 import shutil
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
+import aiohttp
 import msgspec
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
+from botocore.exceptions import ClientError
 
+from ebbtide.base.service import ServiceError
+from ebbtide.cloud.ec2 import guest
 from ebbtide.cloud.ec2 import provider as ec2_provider
 from ebbtide.cloud.ec2.launch import AFTER_REBOOT, METADATA_CLOSED, GuestSettings, user_data
 from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError
 from ebbtide.cloud.registry import open_provider
 from ebbtide.cloud.spec import Ec2Spec
-from ebbtide.protocol.agent_settings import Bootstrap
+from ebbtide.protocol.agent_settings import WARNED_FILE, Bootstrap
 from ebbtide.protocol.control import MachineReport
 from ebbtide.transport import link, sockets
 from ebbtide.transport.network import Network
@@ -69,6 +73,7 @@ async def test_a_token_repeated_under_changed_settings_finds_its_machines(ec2):
     ("code", "kind"),
     [
         ("VcpuLimitExceeded", NoCapacityError),
+        ("ResourceCountExceeded", NoCapacityError),
         ("UnauthorizedOperation", RejectedError),
         ("InvalidAMIID.NotFound", RejectedError),
         ("InternalError", CloudError),
@@ -129,7 +134,7 @@ def test_user_data_starts_the_guest_or_else_powers_off(tmp_path, starts, has_fir
     assert msgspec.json.decode((home / "guest.json").read_bytes(), type=GuestSettings).bootstrap == BOOTSTRAP
 
 
-def mock_metadata(machine, notice):
+def mock_metadata(machine, notice, events={}):  # noqa: B006
     async def token(request):
         return web.Response(text="pass")
 
@@ -141,11 +146,75 @@ def mock_metadata(machine, notice):
     async def action(request):
         return web.json_response({"action": "terminate"}, status=200 if notice.is_set() else 404)
 
+    async def event(request):
+        found = events.get(request.match_info["path"])
+        return web.json_response(found, status=404 if found is None else 200)
+
     app = web.Application()
+    app.router.add_get("/latest/meta-data/events/{path:.*}", event)
     app.router.add_put("/latest/api/token", token)
     app.router.add_get("/latest/dynamic/instance-identity/document", document)
     app.router.add_get("/latest/meta-data/spot/instance-action", action)
     return LocalServer(app, host="127.0.0.1")
+
+
+def maintenance(in_s, state="active"):
+    start = datetime.now(UTC) + timedelta(seconds=in_s)
+    return {
+        "maintenance/scheduled": [{"NotBefore": f"{start:%d %b %Y %T} GMT", "Code": "system-reboot", "State": state}]
+    }
+
+
+@pytest.mark.parametrize(
+    ("events", "is_warned"),
+    [
+        ({"recommendations/rebalance": {"noticeTime": "2020-11-05T08:22:00Z"}}, True),
+        (lambda: maintenance(60), True),
+        (lambda: maintenance(86_400), False),
+        (lambda: maintenance(60, "canceled"), False),
+        ({"maintenance/scheduled": []}, False),
+        ({"maintenance/scheduled": [{"NotBefore": "soon", "State": "active"}]}, False),
+    ],
+)
+async def test_a_guest_passes_on_an_early_warning(tmp_path, monkeypatch, events, is_warned):
+    polls, ask = [], guest._if_any
+    monkeypatch.setattr(guest, "WARNING_POLL_S", 0)
+    monkeypatch.setattr(guest, "_if_any", lambda *given: polls.append(given) or ask(*given))
+    async with (
+        mock_metadata("i-1", asyncio.Event(), events() if callable(events) else events) as server,
+        aiohttp.ClientSession(f"http://127.0.0.1:{server.port}") as metadata,
+    ):
+        watching = asyncio.create_task(guest._await_warning(metadata, tmp_path))
+        await until(lambda: watching.done() or len(polls) > 4)
+        assert (tmp_path / WARNED_FILE).exists() == watching.done() == is_warned
+        watching.cancel()
+
+
+async def test_a_guest_waits_its_turn_to_mark_itself_but_gives_up_at_another_refusal(monkeypatch):
+    async def mark():
+        if codes:
+            await asyncio.sleep(0.02)
+            raise ClientError({"Error": {"Code": codes.pop(0)}}, "CreateTags")
+
+    monkeypatch.setattr(guest, "PATIENCE_S", 0.01), monkeypatch.setattr(guest, "RETRY_S", 0)
+    codes = ["RequestLimitExceeded"] * 5 + ["UnauthorizedOperation"]
+    with pytest.raises(ServiceError, match="UnauthorizedOperation"):
+        await guest._retry("mark itself", mark)
+
+
+@pytest.mark.parametrize("status", [0, 1])
+def test_setup_comes_first_and_a_machine_that_it_fails_on_powers_off(tmp_path, status):
+    for name in "install", "mkdir", "nft", "systemd-run", "poweroff":  # the script can find no other program
+        (tmp_path / name).write_text(f"#!/bin/sh\necho {name}\n")
+        (tmp_path / name).chmod(0o755)
+    setup = f'echo "it\'s" $(umask)\n(exit {status})\necho done'
+    spec = Ec2Spec(
+        region="x", launch_template="x", metadata_url="http://127.0.0.1:1", directory=str(tmp_path), setup=setup
+    )
+    said = subprocess.check_output(
+        ["/bin/sh", "-c", user_data(spec, BOOTSTRAP)], env={"PATH": str(tmp_path)}, text=True
+    )
+    assert said.split()[1:] == ["it's", "0022", *(["poweroff"] if status else ["done", "mkdir", "nft", "systemd-run"])]
 
 
 async def test_a_guest_marks_its_machine_before_it_takes_work_and_passes_on_a_spot_notice(ec2, tmp_path):

@@ -1,6 +1,7 @@
 """Zones, types, markets, launch templates and roles, against a local EC2 and a mock of the metadata service."""
 
 import asyncio
+import base64
 import contextlib
 from datetime import UTC, datetime, timedelta
 
@@ -138,9 +139,8 @@ async def test_a_controller_uses_its_hosts_role_and_renews_its_keys(ec2, monkeyp
 @pytest.mark.parametrize(
     ("given", "cause"),
     [
-        ({"instance_type": ["c7a.4xlarge", "c7i.4xlarge"]}, "same generation, maker and size"),
-        ({"instance_type": ["c7a.4xlarge", "c6a.4xlarge"]}, "same generation, maker and size"),
-        ({"instance_type": ["c7a.4xlarge", "m7a.2xlarge"]}, "same generation, maker and size"),
+        ({"instance_type": ["c7a.4xlarge", "x2idn.16xlarge"]}, 'give `types."x2idn.16xlarge".slots`'),
+        ({"instance_type": "c7a.4xlarge", "types": {"c7a.4xlarg": {}}}, "not among `instance_type`"),
         ({"subnet": []}, "subnet"),
         ({"subnet": list(map(str, range(33)))}, "33 choices"),
         ({"on_demand_fallback": True}, "needs `spot"),
@@ -156,3 +156,33 @@ def test_settings_that_cannot_work_are_refused(given, cause):
 def test_types_of_one_processor_may_differ_in_memory_disks_and_network():
     types = ["c6i.8xlarge", "m6id.8xlarge", "r6in.8xlarge", "c6i.8xlarge"]
     assert from_table(LEAST | {"instance_type": types, "launch_template_version": 3}, Ec2Spec).choices == 3
+
+
+def test_offers_have_their_types_cores_processor_and_price():
+    types = {"c6i.4xlarge": {"price": 0.7, "spot_price": 0.2}, "x2idn.16xlarge": {"slots": 32}, "hpc7a.48xlarge": {}}
+    given = LEAST | {
+        "instance_type": [*types, "c7a.48xlarge"],
+        "types": types,
+        "spot": True,
+        "on_demand_fallback": True,
+    }
+    offers = from_table(given, Ec2Spec).offers
+    assert [(one.slots, one.processor) for one in offers] == [(8, "6i"), (32, "2i"), (96, "7a"), (192, "7a")] * 2
+    assert [(one.spot, one.price) for one in offers[::4]] == [(True, 0.2), (False, 0.7)]
+    chosen = from_table(LEAST | {"instance_type": TYPES}, Ec2Spec).for_cluster(6, "")
+    assert [one.slots for one in chosen.offers] == [0, 0]  # which stands for the pool's 6
+
+
+def test_the_cores_that_a_name_tells_are_those_of_ec2s_own_list(ec2):
+    from moto.ec2.models.instance_types import INSTANCE_TYPES
+
+    told = {name: from_table(LEAST | {"instance_type": name}, Ec2Spec).offers[0].slots for name in INSTANCE_TYPES}
+    told = {name: slots for name, slots in told.items() if slots}
+    assert len(told) > 500 and told == {name: INSTANCE_TYPES[name]["VCpuInfo"]["DefaultCores"] for name in told}
+
+
+async def test_a_machine_is_told_the_slots_of_its_own_type(ec2):
+    async with opened(ec2.spec(instance_type=["c6i.4xlarge", "c7a.8xlarge"])) as provider:
+        for choice, slots in enumerate([8, 32]):
+            await provider.launch(with_choice("t", choice), 1, BOOTSTRAP)
+            assert f'"slots":{slots},' in base64.b64decode(ec2.calls[-1]["UserData"]).decode()

@@ -181,6 +181,12 @@ def test_a_request_to_slow_down_is_no_failure(server):
     assert len(server.requests) == 6
 
 
+def test_a_head_that_is_asked_to_slow_down_is_no_failure_though_it_has_no_body(server):
+    server.first = [error(503, "SlowDown")] * 6 + [error(404, "NoSuchKey")] * 2
+    with pytest.raises(MissingBlobError):
+        server.blobs().get("a/b")
+
+
 def test_a_failed_write_of_an_upload_is_repeated_without_the_others(server):
     server.first, blobs, troubles = [(200, b""), *[error(500, "InternalError")] * 2], server.blobs(), []
     upload = store_io._Upload(lambda: blobs, Network(), troubles.append)

@@ -213,6 +213,12 @@ def alerts() -> None:
     click.echo(files("ebbtide.cluster").joinpath("alerts.yml").read_text(), nl=False)
 
 
+@click.command()
+def ec2_template() -> None:
+    """Print a CloudFormation template for a whole deployment on EC2."""
+    click.echo(files("ebbtide.cloud.ec2").joinpath("stack.yml").read_text(), nl=False)
+
+
 def _state(cluster: "Cluster", service: Service, local: bool) -> str:
     if local and not service.running:
         return "stopped"

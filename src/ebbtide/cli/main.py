@@ -72,6 +72,7 @@ COMMANDS = {
         "configure": "cluster:configure",
         "serve": "cluster:serve",
         "alerts": "cluster:alerts",
+        "ec2-template": "cluster:ec2_template",
     },
     "Simulate, replay and audit": {
         "simulate": "lab:simulate",

@@ -8,6 +8,8 @@ from msgspec import Meta, Struct, structs
 
 MOST_CHOICES = 32  # each takes a second to try, and a shortage is forgotten unless it is confirmed within a minute
 
+_USUAL_SLOTS = 16
+_TYPE = re.compile(r"([a-z]+)(\d+)([agi]?)[a-z-]*\.([\w-]+)")  # family, generation, maker (Intel, if none) and size
 _Several = Annotated[list[str], Meta(min_length=1)]
 
 
@@ -93,12 +95,21 @@ class HostsSpec(ProviderSpec, frozen=True, tag="hosts"):
     ca_pem: str | None = None
 
 
+class InstanceType(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What the cluster file says of one of EC2's types."""
+
+    slots: Annotated[int, Meta(ge=1, le=1024)] | None = None  # by default its cores, without their second threads
+    price: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # for an hour, on demand
+    spot_price: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # for an hour, as you expect it to be
+
+
 class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
     """The `[cloud.ec2]` table of a cluster file."""
 
     implementation = "ebbtide.cloud.ec2.provider:Ec2Provider"
     title = "EC2"
     frozen_s = 30.0  # EC2's status check takes a minute or more to notice a frozen machine
+    bills_by_second = True
     is_remote = True
     place_key = "region"
 
@@ -107,15 +118,17 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
     # Or a number, or "$Latest".
     launch_template_version: Annotated[int, Meta(ge=1)] | Literal["$Default", "$Latest"] = "$Default"
     image: str | None = None  # an AMI with cloud-init, systemd and `ebbtide[ec2]`
-    instance_type: str | _Several | None = None  # one, or several to try in turn
+    instance_type: str | _Several | None = None  # one or several, of any sizes and processors
     subnet: str | _Several | None = None  # one, or several to try in turn
     security_groups: _Several | None = None  # a list of ids
     instance_profile: str | None = None  # the machines' role
     metadata_url: Annotated[str, Meta(pattern="^http://")]  # where a machine finds its instance metadata service
-    slots_per_machine: Annotated[int, Meta(ge=1)] = 16
+    slots_per_machine: Annotated[int, Meta(ge=1)] = _USUAL_SLOTS
+    types: dict[str, InstanceType] = {}  # for any of `instance_type`, a table with `slots`, `price` and `spot_price`
     spot: bool = False  # asks for Spot machines
     on_demand_fallback: bool = False  # asks for on-demand machines when there are no Spot machines
     python: str = "python3"  # the image's Python with Ebbtide
+    setup: Annotated[str, Meta(max_length=4000)] = ""  # shell commands for root at boot, as to mount the shared folder
     directory: str = "/var/lib/ebbtide"  # the agent's scratch folder
     tags: dict[str, str] = {}  # for machines and their disks
     endpoint: str | None = None  # of the EC2 API; by default, the region's
@@ -134,11 +147,12 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
             raise ValueError("`launch_template_version` needs a `launch_template`")
         if self.on_demand_fallback and not self.spot:
             raise ValueError("`on_demand_fallback` needs `spot = true`")
-        if len(types := _listed(self.instance_type)) > 1 and len({_class_of(name or "") for name in types}) > 1:
-            raise ValueError(
-                "jobs move only among like processors, so each `instance_type` must have the same generation, "
-                'maker and size, as "c7a.4xlarge" and "m7a.4xlarge" do'
-            )
+        types = _listed(self.instance_type)
+        if unused := self.types.keys() - set(types):
+            raise ValueError(f"`types` has {min(unused)!r}, which is not among `instance_type`")
+        unsized = [name for name in types if not (_cores_of(name) or self.types.get(name, InstanceType()).slots)]
+        if unsized and len({name.partition(".")[2] for name in types}) > 1:
+            raise ValueError(f'the types differ in size, so give `types."{unsized[0]}".slots`')
         if self.choices > MOST_CHOICES:
             raise ValueError(f"subnets, instance types and markets make {self.choices} choices, over {MOST_CHOICES}")
 
@@ -147,17 +161,30 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
         """The preferred comes first. A zone's are all tried before the next's, since ranks in two zones talk slowly."""
         markets = [True, False] if self.on_demand_fallback else [self.spot]
         ways = product(_listed(self.subnet), markets, _listed(self.instance_type))
-        return [Offer(type=type or "", zone=subnet or "", spot=spot) for subnet, spot, type in ways]
+        return [self._offer(*way) for way in ways]
+
+    def _offer(self, subnet: str, spot: bool, name: str) -> Offer:
+        """A `slots_per_machine` that somebody has chosen holds for types that are all of one size."""
+        given, cores = self.types.get(name, InstanceType()), _cores_of(name)
+        is_one_size = len(set(map(_cores_of, _listed(self.instance_type)))) == 1
+        slots = given.slots or (0 if is_one_size and self.slots_per_machine != _USUAL_SLOTS else cores)
+        processor = found[2] + (found[3] or "i") if (found := _TYPE.fullmatch(name)) else name
+        price = given.spot_price if spot else given.price
+        return Offer(type=name, zone=subnet, spot=spot, slots=slots, price=price, processor=processor)
 
     def for_cluster(self, slots_per_machine: int, directory: str) -> Self:
         return structs.replace(self, slots_per_machine=slots_per_machine)
 
 
-def _listed(given: str | list[str] | None) -> list[str | None]:
-    return list(dict.fromkeys(given)) if isinstance(given, list) else [given]
+def _listed(given: str | list[str] | None) -> list[str]:
+    return list(dict.fromkeys(given)) if isinstance(given, list) else [given or ""]
 
 
-def _class_of(instance_type: str) -> tuple[str, ...]:
-    """Its generation, its processor's maker and its size. Older names have no letter for Intel."""
-    found = re.fullmatch(r"[a-z]+(\d+)([agi]?)[a-z-]*\.([\w-]+)", instance_type)
-    return (found[1], found[2] or "i", found[3]) if found else (instance_type,)
+def _cores_of(instance_type: str) -> int:
+    """0 unless the name tells them, as it does in the families c, m, r and hpc since their fifth generation."""
+    found = _TYPE.fullmatch(instance_type)
+    size = found and re.fullmatch(r"(\d*)(x?)large", found[4])
+    if not (found and size and found[1] in ("c", "m", "r", "hpc") and int(found[2]) >= 5):
+        return 0
+    has_no_second_threads = found[3] == "g" or (found[3] == "a" and int(found[2]) >= 7 and found[1] != "hpc")
+    return int(size[1] or 1) * (2 if size[2] else 1) * (2 if has_no_second_threads else 1)

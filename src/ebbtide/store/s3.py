@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from http import HTTPStatus
 from typing import TYPE_CHECKING, Literal, TypeVar
 
 import msgspec
@@ -47,7 +48,7 @@ from ebbtide.store.blobs import (
     mark_keys,
 )
 from ebbtide.store.s3_endpoints import Endpoints, first_answer
-from ebbtide.store.s3_refusals import Refusal, code_in, describe, refusal_in
+from ebbtide.store.s3_refusals import Refusal, code_in, describe, refusal_in, status_in
 from ebbtide.transport.uploads import UploadWatch, cut_connections
 
 if TYPE_CHECKING:
@@ -167,7 +168,10 @@ class S3Blobs:
         def head(store: S3Store) -> int:
             try:
                 result = obstore.get(store, key, options={"head": True})
-            except FileNotFoundError:  # the answer to a HEAD has no body, which would say what is missing
+            except (BaseError, FileNotFoundError) as error:
+                if not isinstance(error, FileNotFoundError) and status_in(error) != HTTPStatus.SERVICE_UNAVAILABLE:
+                    raise
+                # The answer to a HEAD has no body, which would say what is missing, or ask for fewer requests.
                 result = _fetch(store, key)
             return self._checked_size(store, key, result, least)
 

@@ -42,13 +42,16 @@ _STATUS = re.compile(r"status code: (\d{3})")
 
 
 def refusal_in(error: Exception) -> Refusal | None:
-    code, status = code_in(error), _STATUS.search(str(error))
-    refusal = _BY_CODE.get(code) or _BY_STATUS.get(int(status[1]) if status else 0)
+    refusal = _BY_CODE.get(code := code_in(error)) or _BY_STATUS.get(status_in(error))
     return None if refusal is Refusal.DENIED and not code else refusal  # that may be a proxy, or the metadata service
 
 
 def describe(error: Exception) -> str:
     return str(error).partition("\n\nDebug source")[0][:500]
+
+
+def status_in(error: Exception) -> int:
+    return int(found[1]) if (found := _STATUS.search(str(error))) else 0
 
 
 def code_in(error: Exception) -> str:

@@ -1,4 +1,4 @@
-"""What runs on an EC2 machine: it marks the machine as enlisted, runs the agent and passes on a spot notice.
+"""What runs on an EC2 machine: it marks the machine as enlisted, runs the agent and passes on notices and warnings.
 
 When it exits, systemd powers the machine off. The mark comes before the agent, so a machine that the reaper may end
 has never been given work, however long the tagging call is throttled.
@@ -10,8 +10,10 @@ import logging
 import os
 import random
 import sys
+import time
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from pathlib import Path
 from typing import TypeVar
@@ -26,13 +28,16 @@ from botocore.parsers import ResponseParserError
 
 from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.ec2.launch import ENLISTED, ENLISTED_TAG, METADATA_CLOSED, GuestSettings
+from ebbtide.cloud.hosts.survey import own_cpus
 from ebbtide.cloud.watchdog import until_lease_expires
-from ebbtide.protocol.agent_settings import PREEMPTED_FILE, TROUBLE_FILE, Settings
+from ebbtide.protocol.agent_settings import PREEMPTED_FILE, TROUBLE_FILE, WARNED_FILE, Settings
 from ebbtide.store import disk
 
 T = TypeVar("T")
 
 NOTICE_POLL_S = 2.0
+WARNING_POLL_S = 5.0
+MAINTENANCE_NEAR_S = 1800.0  # it is announced days ahead, and few machines last that long
 FAILED_POLLS = 3  # in a row are trouble; the service throttles now and then
 PATIENCE_S = 60.0  # for each step of the start
 RETRY_S = 2.0
@@ -51,6 +56,11 @@ class _Document(msgspec.Struct, rename="camel"):
     pending_time: datetime
 
 
+class _Event(msgspec.Struct, rename="pascal"):
+    not_before: str
+    state: str
+
+
 async def serve(guest: GuestSettings) -> None:
     folder = Path(guest.directory)
     async with aiohttp.ClientSession(guest.metadata_url, timeout=aiohttp.ClientTimeout(5)) as metadata:
@@ -63,7 +73,7 @@ async def serve(guest: GuestSettings) -> None:
             slots=guest.slots,
             directory=guest.directory,
             bootstrap=guest.bootstrap,
-            cpus=sorted(os.sched_getaffinity(0)),
+            cpus=own_cpus(guest.slots, dedicated=True) or sorted(os.sched_getaffinity(0)),
             launched_at=document.pending_time.timestamp(),
             isolation_obstacle="" if (folder / METADATA_CLOSED).exists() else _METADATA_IS_OPEN,
         )
@@ -72,12 +82,13 @@ async def serve(guest: GuestSettings) -> None:
         path.write_bytes(msgspec.json.encode(settings))
         agent = await asyncio.create_subprocess_exec(sys.executable, "-m", "ebbtide.agent", path)
         watching = asyncio.create_task(_await_notice(metadata, folder))
+        warning = asyncio.create_task(_await_warning(metadata, folder))
         watchdog = asyncio.create_task(_kill_if_hung(agent, folder))
         try:
             await agent.wait()
         finally:
-            watching.cancel()
-            watchdog.cancel()
+            for task in watching, warning, watchdog:
+                task.cancel()
             if agent.returncode is None:
                 agent.terminate()
                 await agent.wait()
@@ -119,6 +130,8 @@ async def _retry(what: str, attempt: Callable[[], Awaitable[T]]) -> T:
         try:
             return await attempt()
         except _TROUBLE as error:
+            if isinstance(error, ClientError) and error.response["Error"].get("Code") == "RequestLimitExceeded":
+                deadline = loop.time() + PATIENCE_S  # a large launch's machines take turns. The reaper bounds the wait
             if loop.time() > deadline:
                 raise ServiceError(f"the machine could not {what}: {error}") from error
             log.warning("could not %s, and will try again: %s", what, error)
@@ -131,7 +144,7 @@ async def _await_notice(metadata: aiohttp.ClientSession, folder: Path) -> None:
     while True:
         trouble = ""
         try:
-            has_notice = has_notice or await _has_notice(metadata)
+            has_notice = has_notice or await _if_any(metadata, "spot/instance-action") is not None
             failures = 0
         except _TROUBLE as error:
             failures += 1
@@ -149,14 +162,28 @@ async def _await_notice(metadata: aiohttp.ClientSession, folder: Path) -> None:
         await asyncio.sleep(NOTICE_POLL_S)
 
 
-async def _has_notice(metadata: aiohttp.ClientSession) -> bool:
+async def _await_warning(metadata: aiohttp.ClientSession, folder: Path) -> None:
+    """A warning only saves time, so a poll that fails is simply repeated."""
+    while True:
+        with contextlib.suppress(*_TROUBLE, OSError, ValueError, msgspec.DecodeError):
+            if await _if_any(metadata, "events/recommendations/rebalance") or await _is_maintenance_near(metadata):
+                return (folder / WARNED_FILE).touch()
+        await asyncio.sleep(WARNING_POLL_S)
+
+
+async def _is_maintenance_near(metadata: aiohttp.ClientSession) -> bool:
+    events = msgspec.json.decode(await _if_any(metadata, "events/maintenance/scheduled") or b"[]", type=list[_Event])
+    starts = (parsedate_to_datetime(event.not_before) for event in events if event.state == "active")
+    return any(start.timestamp() < time.time() + MAINTENANCE_NEAR_S for start in starts)
+
+
+async def _if_any(metadata: aiohttp.ClientSession, path: str) -> bytes | None:
     try:
-        await _ask(metadata, "meta-data/spot/instance-action")
+        return await _ask(metadata, f"meta-data/{path}")
     except aiohttp.ClientResponseError as error:
         if (error.request_info.method, error.status) == ("GET", HTTPStatus.NOT_FOUND):
-            return False
+            return None
         raise
-    return True
 
 
 if __name__ == "__main__":

@@ -53,7 +53,7 @@ def run_request(spec: Ec2Spec, deployment: str, token: str, count: int, bootstra
         "InstanceInitiatedShutdownBehavior": "terminate",
         "MetadataOptions": {"HttpTokens": "required", "HttpPutResponseHopLimit": 1},
         "TagSpecifications": [{"ResourceType": kind, "Tags": tag_list} for kind in ("instance", "volume")],
-        "UserData": user_data(spec, bootstrap),  # boto3 encodes it
+        "UserData": user_data(spec, bootstrap, offer.slots),  # boto3 encodes it
     }
     if template := spec.launch_template:
         key = "LaunchTemplateId" if template.startswith("lt-") else "LaunchTemplateName"
@@ -73,11 +73,11 @@ def firewall(metadata_url: str) -> str:
     return f"table inet ebbtide {{ chain output {{ type filter hook output priority 0; {rules}}}; }}"
 
 
-def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
+def user_data(spec: Ec2Spec, bootstrap: Bootstrap, slots: int = 0) -> str:
     """A script for cloud-init. However the guest ends, or fails to begin, the machine powers off."""
     settings = GuestSettings(
         bootstrap=bootstrap,
-        slots=spec.slots_per_machine,
+        slots=slots or spec.slots_per_machine,
         directory=spec.directory,
         metadata_url=spec.metadata_url,
         endpoint=spec.endpoint,
@@ -94,6 +94,7 @@ def user_data(spec: Ec2Spec, bootstrap: Bootstrap) -> str:
         *(spec.python, "-m", "ebbtide.cloud.ec2.guest", path),
     ]
     steps = [
+        *([f"(umask 022; {shlex.join(['/bin/sh', '-ec', spec.setup])})"] if spec.setup else []),
         shlex.join(["mkdir", "-p", spec.directory]),
         shlex.join(["printf", "%s", msgspec.json.encode(settings).decode()]) + f" > {shlex.quote(path)}",
         f"{{ {shlex.join(['nft', firewall(spec.metadata_url)])} && : > {shlex.quote(closed)} || :; }}",

@@ -54,6 +54,7 @@ _REFUSALS: dict[str, type[CloudError]] = {
     "InsufficientVolumeCapacity": NoCapacityError,
     "InsufficientFreeAddressesInSubnet": NoCapacityError,
     "RequestResourceCountExceeded": NoCapacityError,
+    "ResourceCountExceeded": NoCapacityError,
     "InstanceLimitExceeded": NoCapacityError,
     "VcpuLimitExceeded": NoCapacityError,
     "MaxSpotInstanceCountExceeded": NoCapacityError,
