@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from ebbtide.cloud.simulated.messages import KillMachine
+from ebbtide.cloud.simulated.messages import KillMachine, Preempt
 from ebbtide.lab.audit import audit
 from ebbtide.runtime.coordinator.copies import FEWEST_CODED
 from tests.audit.conftest import Forgery
@@ -175,6 +175,27 @@ def test_a_coded_copy_outlasts_two_machines_killed_amid_the_next_and_two_amid_it
     attempts = scenario.recorded("controller", "term")
     assert all(one["restore_copy"]["ref"]["iteration"] >= copy["iteration"] for one in attempts)
     assert_diary_is_right(scenario, tmp_path, rollbacks=scenario.status.rollbacks)  # two kills may count as one
+
+
+def test_after_a_wave_a_job_on_two_machines_outlasts_both_and_two_more_holders(start_scenario, tmp_path):
+    sizes = {"min_workers": 2, "max_workers": 2}
+    plan = JobPlan(Diary, {"blocks": 2, "iterations": ITERATIONS}, 2, "fixed", "diary", sizes)
+    cloud = {"boot_s": [1, 3], "slots_per_machine": 1, "quota": 2 * FEWEST_CODED}
+    scenario = start_scenario(plan=plan, **POOL | {"cloud": cloud, "pool": {"spare_machines": FEWEST_CODED}})
+    own = list(await_unsaved_copy(scenario).machines)
+
+    def spares():
+        return [one.id for one in scenario.client.machines() if one.state == "up" and one.id not in own]
+
+    eventually(lambda: len(spares()) >= FEWEST_CODED, 90)
+    assert all(scenario.injector.strike(Preempt(machine, 10)) for machine in spares()[:3])
+    eventually(lambda: scenario.recorded("controller", "copy")[-1]["spares"] >= 6, 90)
+    before = await_unsaved_copy(scenario)
+    others = sorted(set(scenario.recorded("controller", "copy")[-1]["holders"]).difference(own))
+    assert all(scenario.injector.strike(KillMachine(machine)) for machine in [*own, *others[:2]])
+    assert await_new_attempt(scenario, before)["restore_copy"]["ref"]["iteration"] >= before.copied
+    assert not scenario.recorded("controller", "copy_lost")
+    assert_diary_is_right(scenario, tmp_path, rollbacks=1)
 
 
 def test_a_job_that_waits_for_a_machine_saves_its_copy_before_the_last_holder_is_drained(start_scenario, tmp_path):
