@@ -8,7 +8,7 @@ The cluster must be up, idle and at real speed, with a quota of one machine more
 
     time lost      what the iterations that meet a copy or a save take beyond the others, from the third copy on
     rate           the job's state over the time from a copy's boundary until it is whole
-    memory         on one host: the PSS of all machines' processes over the state, as the median, mean and most
+    memory         with `--memory`, and in place of the kill: all machines' PSS over the state (median, mean and most)
     work lost      the kill comes just before a copy is due, which is the worst moment
     iterating      from the kill until the next attempt has finished an iteration
     end            from the last iteration until the job has completed
@@ -25,22 +25,25 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
 
 import psutil
 
-from benchmarks.common import WAIT_S, make_parser, until, warm_cluster
+from benchmarks.common import WAIT_S, make_parser, temporary_cluster, until, warm_cluster
 from benchmarks.network import namespaces
 from ebbtide.base.history import History
 from ebbtide.cloud.simulated.messages import KillMachine, PauseMachine
-from ebbtide.cluster import Cluster, attach
+from ebbtide.cluster import CloudConfig, Cluster, attach
+from ebbtide.cluster.config import PoolConfig
 from tests.campaign.injector import Injector
 
 JOB = f"{Path(__file__).with_name('job.py')}:Stir"
 WARM_COPIES = 2  # these find fresh memory, and the first is also saved
 WAKE_ITERATIONS = 3  # a copy may still slow these many, since other blocks' delays reach block 0 later
 AFTER_S = 120.0  # the job's iterations outlast `--seconds` by this much, since the kill waits for up to two copies
+HOSTS: list[subprocess.Popen] = []  # those of `--memory`
 
 
 class Trial:
@@ -69,6 +72,8 @@ class Trial:
         figures, iteration_s = self._steady_figures(statistics.median(gaps_s))
         if memory:
             figures["memory"] = [round(of(memory), 2) for of in (statistics.median, statistics.mean, max)]
+            self._client.cancel(self._job)
+            return figures
         print("before the kill:", json.dumps(figures), file=sys.stderr, flush=True)
         # Gaps vary, and a kill just after the next copy would show almost no lost work.
         figures |= self._lose_machine(min(gaps_s[WARM_COPIES:]), iteration_s)
@@ -81,7 +86,7 @@ class Trial:
 
     def _pss_mib(self) -> float:
         total = 0
-        for process in psutil.Process(self._cluster.service("cloud").pid).children(recursive=True):
+        for process in (one for host in HOSTS for one in psutil.Process(host.pid).children(recursive=True)):
             with contextlib.suppress(psutil.Error):
                 total += process.memory_full_info().pss
         return total / 2**20
@@ -142,10 +147,26 @@ class Trial:
         return {"work_lost_s": lost_s, "iterating_after_s": time.monotonic() - killed_at}
 
 
+@contextlib.contextmanager
+def _joined_hosts(count: int, slots: int, gib_a_slot: int) -> Iterator[Cluster]:
+    """A simulated machine takes all of this host's memory for its own."""
+    cloud, pool = CloudConfig(kind="hosts", slots_per_machine=slots, quota=count), PoolConfig(spare_machines=count)
+    with contextlib.ExitStack() as stack, temporary_cluster(cloud=cloud, pool=pool) as cluster:
+        for number in range(count):
+            words = ["join", cluster.directory / "join.json", "--name", f"h{number}", "--slots", slots, "--notice", 1]
+            words += ["--memory", f"{gib_a_slot * slots}G", "--scratch", cluster.directory.parent]
+            command = [sys.executable, "-m", "ebbtide", *map(str, words)]
+            HOSTS.append(stack.enter_context(subprocess.Popen(command, stdout=subprocess.DEVNULL)))
+            stack.callback(HOSTS[-1].terminate)
+        yield cluster
+
+
 def _cluster(given: argparse.Namespace) -> contextlib.AbstractContextManager[Cluster]:
     machines, cores = max(given.machines) + 1, sorted(os.sched_getaffinity(0))
     if given.cluster:
         return contextlib.nullcontext(attach(given.cluster))
+    if given.memory:
+        return _joined_hosts(machines - 1, given.slots, given.memory)
     if not given.mbit:
         return warm_cluster(machines, given.slots)
     namespaces.isolate()
@@ -163,7 +184,7 @@ def main() -> None:
     parser.add_argument("--changing", type=float, default=1.0, help="the share of the state that each step changes")
     parser.add_argument("--slots", type=int, default=1, help="of each machine, without --cluster or --mbit")
     parser.add_argument("--meetings", type=int, default=1, help="reductions in each step; 10000 make a tight job")
-    parser.add_argument("--memory", action="store_true", help="measure memory too, which slows the job")
+    parser.add_argument("--memory", type=int, metavar="GIB", help="measure memory, on hosts with this much a slot")
     parser.add_argument("--step-s", type=float, default=0.5)
     parser.add_argument("--seconds", type=float, default=600.0, help="of iterations before the kill")
     parser.add_argument("--kill", metavar="COMMAND", help="ends the machine {machine}, whose address is {host}")
@@ -177,7 +198,7 @@ def main() -> None:
             for machines in given.machines:
                 figures = Trial(cluster, machines, given).run()
                 rates.append(figures["rate_mib_s"])
-                are_right &= figures["right"]
+                are_right &= figures.get("right", True)
                 growth = {"rate_over_first": round(rates[-1] / rates[0], 2)}
                 print(json.dumps({"machines": machines} | figures | growth), flush=True)
         finally:

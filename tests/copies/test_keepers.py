@@ -16,7 +16,7 @@ import pytest
 from ebbtide.copies import client, serving
 from ebbtide.copies.client import RemoteKeepers
 from ebbtide.copies.keeper import Get, Put, ranges_of
-from ebbtide.copies.room import ROOM_SHARE, KeeperError
+from ebbtide.copies.room import ROOM_SHARE, KeeperError, Room
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
@@ -263,6 +263,14 @@ def test_a_replaced_copy_gives_its_memory_back_if_that_is_cheap_or_needed(ample,
         assert pool.read(written, "partner") == pool.rank
     assert machine.room.used_bytes == (1 + is_ample) * PAGES * PAGE_BYTES and written.is_short != is_ample
     assert np.frombuffer(keeper.pages, np.uint8).reshape(-1, PAGE_BYTES).any(axis=1).sum() == (1 + is_ample) * PAGES
+
+
+@pytest.mark.parametrize(("slow_arrivals", "is_short"), [(1, True), (4, False)])
+def test_one_slow_arrival_of_eight_does_not_make_a_machine_keep_its_spare_memory(slow_arrivals, is_short):
+    (room := Room(1 << 30, ample_bytes=0)).take(64 << 20)
+    for arrival in range(8):
+        room.note_fresh(64 << 20, 0.04 if arrival < slow_arrivals else 0.008)
+    assert room.is_short == is_short
 
 
 def test_late_word_of_a_recorded_copy_costs_the_next_one_nothing(pool):

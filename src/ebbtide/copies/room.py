@@ -6,11 +6,14 @@ keep it for the next copy. The kernel can take any of it at any time, rather tha
 
 import math
 import threading
+from collections import deque
 from collections.abc import Callable
+from statistics import fmean
 
 ROOM_SHARE = 0.6  # of a machine's memory
 AMPLE_SHARE = 1 / 8  # up to this share, nothing is given back between copies
 SLOW_S_PER_BYTE = 0.25e-3 / 2**20  # huge pages take a sixth of this, but several times it if a VM has lent them away
+TIMED_ARRIVALS = 32  # whose mean counts, since any one may have met warm pages or a hiccup
 
 
 class KeeperError(Exception):
@@ -26,16 +29,18 @@ class Room:
         """`available` gives the bytes that the kernel could free. Those of keepers are among them."""
         self.most_bytes, self.ample_bytes, self.used_bytes = most_bytes, ample_bytes, 0
         self._available, self._lock = available, threading.Lock()
-        self._has_refused = self._is_slow = False
+        self._has_refused = False
+        self._fresh_s_per_byte = deque([0.0], TIMED_ARRIVALS)
 
     @property
     def is_short(self) -> bool:
         """Whether to give memory back between copies. Where fresh pages are slow, only a real shortage is worth it."""
         is_crowded = self._has_refused or self._available() < 2 * self.used_bytes
-        return is_crowded or (self.used_bytes > self.ample_bytes and not self._is_slow)
+        is_slow = fmean(self._fresh_s_per_byte.copy()) > SLOW_S_PER_BYTE
+        return is_crowded or (self.used_bytes > self.ample_bytes and not is_slow)
 
     def note_fresh(self, size: int, took_s: float) -> None:
-        self._is_slow |= took_s > SLOW_S_PER_BYTE * size
+        self._fresh_s_per_byte.append(took_s / size)
 
     def take(self, more_bytes: int) -> None:
         with self._lock:
