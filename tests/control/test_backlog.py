@@ -12,6 +12,7 @@ from ebbtide.base.work import Work, each, finish
 from ebbtide.control.core import failure_detector, views
 from ebbtide.control.core.failure_detector import TICK_S, FailureDetector, Heartbeats, Silence
 from ebbtide.control.core.outages import PULSE_S
+from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.rollcall import RollCalls
 from ebbtide.control.settings import Tuning
 from ebbtide.control.shell.connections import PeerConnections
@@ -145,6 +146,19 @@ def test_only_a_swamped_leader_that_has_lost_a_machine_skips_the_roll_call(monke
     world.kill_machine(victim.machine) if is_machine_lost else world.kill_task(job, victim)
     world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running"))
     assert bool(called[0]) != (is_swamped and is_machine_lost)
+
+
+@pytest.mark.parametrize("search_s", [1, 10])
+def test_a_swamped_leader_lets_rollbacks_wait_a_little_for_each_other(world: World, monkeypatch, search_s) -> None:
+    quick, slow = world.start(), world.start()
+    monkeypatch.setattr(FailureDetector, "is_swamped", lambda self, now: True)
+    world.hold, world.silent = Adopt, {world.tasks(slow, "coordinator")[0].machine}
+    world.until(lambda: world.held)
+    world.kill_task(quick, world.tasks(quick)[0])
+    world.run(search_s)
+    assert (world.status(quick).term, world.status(slow).term) == (1 if search_s == 1 else 2, 1)
+    world.release_store_requests()
+    world.until(lambda: world.status(quick).term == world.status(slow).term == 2, within_s=1)
 
 
 def test_a_tick_that_waited_for_a_long_step_is_no_pause_but_a_real_one_is_not_forgotten() -> None:

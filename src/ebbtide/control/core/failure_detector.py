@@ -217,6 +217,8 @@ class FailureDetector:
                 True,
             )
         silence.machines = list(self._unlisted) if self._only_the_unlisted_are_unheard() else overdue
+        if len(silence.machines) >= _MANY:
+            self.swamp(now)
         if not excused:
             silence.jobs = [job for job, due in self._job_due.items() if read_to >= due]
         return silence

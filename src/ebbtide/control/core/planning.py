@@ -100,7 +100,7 @@ class Planner:
         every_s = _BEHIND_PACE_S if self._detector.is_behind(now) else 0.0 if self._owed else self._idle_every_s
         is_put_off = is_swamped and now - self._planned_at < SWAMPED_PACE_S
         if is_put_off and not self._machines.ledger.by_state[State.DRAINING]:
-            if self._is_urgent:
+            if self._is_urgent and (self.passes or any(job.record.state == "recovering" for job in self.front())):
                 yield from self.plan(now, only_recoveries=True)
         elif self._is_urgent or now - self._planned_at >= max(every_s, self._pace_s):
             self._planned_at, self._owed = now, False

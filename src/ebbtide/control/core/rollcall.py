@@ -5,9 +5,11 @@ fresh orders, which an agent answers at once, and any that does not answer gets 
 the job keeps its slots, so that no other job takes them.
 
 A swamped controller calls nobody for a job that has lost a whole machine. The call would double its orders and reports.
+It also lets the calls wait a little for those of other broken jobs, since each batch of them costs a whole pass.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from ebbtide.control.core.failure_detector import FailureDetector
@@ -15,6 +17,7 @@ from ebbtide.control.core.outbox import Outbox
 
 MOST_TASKS = 32_000  # of the jobs whose calls one batch closes. No report is read while they are freed and placed.
 _MOST_HELD_S = 4.0
+_MOST_GATHERED_S = 2.0
 
 
 @dataclass
@@ -37,6 +40,7 @@ class RollCalls:
         self._awaited: set[str] = set()
         self.pending = False  # a call may be ready to close
         self._backlog_since = math.inf  # since when calls that are over have waited for a later batch
+        self._open_since = math.inf  # since when there have been calls
 
     def holds_orders(self, now: float) -> bool:
         """Whether orders should wait for more rollbacks, each batch of which changes most machines' orders."""
@@ -63,9 +67,11 @@ class RollCalls:
             self._awaited.remove(machine)
             self.pending = True
 
-    def close(self, now: float) -> tuple[list[str], list[str]]:
+    def close(self, now: float, are_more_coming: Callable[[], bool]) -> tuple[list[str], list[str]]:
         """Call it before each batch. Returns the jobs whose calls are over, and the machines that did not answer."""
-        self.pending = False
+        self.pending, self._open_since = False, min(self._open_since, now) if self._calls else math.inf
+        if 0 <= now - self._open_since < _MOST_GATHERED_S and self._detector.is_swamped(now) and are_more_coming():
+            return [], []
         jobs, absent, tasks, waiting, has_backlog = [], [], 0, [], False
         for job, call in list(self._calls.items()):
             # A machine that has answered is not held to this deadline when another job's call asks it again.

@@ -81,6 +81,11 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
     _try_again(job, now, f"it starts again, because {loss.what[:TEXT_CHARS]}")
 
 
+def is_breaking(job: Job) -> bool:
+    """Whether the job's roll call is likely to begin in a moment: it awaits its runtime's verdict, or the store's."""
+    return job.search.is_under_way or (job.attempt.broken is None and bool(job.tasks.lost()))
+
+
 def roll_back(job: Job, now: float) -> None:
     """Ends a broken attempt, unless the store must first be searched for checkpoints that were never reported."""
     record, broken = job.record, job.attempt.broken
