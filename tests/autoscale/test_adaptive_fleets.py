@@ -9,6 +9,7 @@ from benchmarks import yardstick
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import Cloud, Fault, Job, Noise, Workload
 from ebbtide.lab.workload.generate import generate
+from tests.autoscale.rig import LIGHT_RANKS
 
 
 def job(name, work_s=((0, 12.0),), serial_s=0.4, iterations=600, most=32):
@@ -60,23 +61,27 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
-def stretches_in_a_drought(machines=0, others=8):
-    """By its cliff, the first job has earned the slack to give up the machines that it will need."""
-    first = replace(job("first", [(0, 3.0), (2000, 3.0), (2001, 150.0)], 0.6, 2400, most=96), workers=48)
-    dry = fleet(first, *(job(f"j{n}", iterations=2500) for n in range(others)), capacity=[(0, 60), (150, machines)])
-    return stretches(dry, simulate(dry))
+def stretches_in_a_drought(others, charges=None, cliff=2000):
+    """Stretches with and without a drought. By its cliff, the first job has earned the slack to give up machines."""
+    first = replace(job("first", [(0, 3.0), (cliff, 3.0), (cliff + 1, 150.0)], 0.6, cliff + 400, most=96), workers=48)
+    jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(others))]
+    dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
+    pressed, served = (stretches(one, simulate(one, charges=charges)) for one in (dry, plenty))
+    assert max(served.values()) <= 1.10
+    assert all(stretch < 1.03 * served[name] for name, stretch in pressed.items() if name != "first")
+    return pressed.pop("first"), pressed
 
 
-def test_in_a_drought_no_job_starves():
-    assert 1.10 < max(stretches_in_a_drought().values()) < 1.5
+@pytest.mark.parametrize(("charges", "cliff"), [(LIGHT_RANKS, 1500), (None, 2000)], ids=["light ranks", "usual ranks"])
+def test_in_a_mild_drought_a_job_whose_work_leaps_leaves_its_neighbours_their_slack(charges, cliff):
+    first, neighbours = stretches_in_a_drought(4, charges, cliff)
+    assert max(neighbours.values()) < 1.06
+    assert (first > 1.10) == (charges is LIGHT_RANKS), "with usual ranks, the room that it had kept is enough"
 
 
-def test_a_leap_in_a_mild_drought_makes_no_job_late():
-    assert max(stretches_in_a_drought(others=4).values()) <= 1.10
-
-
-def test_the_same_leap_makes_no_job_late_if_the_cloud_has_machines():
-    assert max(stretches_in_a_drought(machines=60).values()) <= 1.10
+def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late_and_does_not_starve():
+    first, neighbours = stretches_in_a_drought(8)
+    assert 1.10 < first < 1.5 and max(neighbours.values()) <= 1.10
 
 
 def test_a_job_that_cannot_be_saved_makes_no_other_late():

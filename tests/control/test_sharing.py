@@ -46,6 +46,18 @@ def test_a_job_begins_to_share_with_no_worker_moved_and_its_coordinator_is_told(
     assert [note["need"] for note in world.noted("need")] == [2.5]
 
 
+def test_in_a_drought_a_job_whose_need_leaps_is_told_to_yield_until_that_falls(world: World) -> None:
+    calm, job = (world.start(SLOTS // 2, policy="adaptive") for _ in range(2))
+    for one in calm, job:
+        ask(world, one, SLOTS, SLOTS / 3)
+    world.cloud.capacity = 0
+    ask(world, job, SLOTS, SLOTS)
+    world.until(lambda: world.coordinator(job).directive.yields)
+    assert not world.coordinator(calm).directive.yields
+    ask(world, job, SLOTS, SLOTS / 3)
+    world.until(lambda: not world.coordinator(job).directive.yields)
+
+
 def test_a_machine_holds_more_workers_than_cores_and_shows_both(world: World) -> None:
     job = world.start(4, policy="adaptive")
     ask(world, job, 10, 3.0)

@@ -1,11 +1,14 @@
 """The slack that a coordinator sends with each iteration, and the weights that follow from it."""
 
+from functools import partial
+
 import pytest
 from msgspec import structs
 
-from ebbtide.autoscale.priority import CATCH_UP_S, HOPELESS_S, counted_slack_s, weights
+from ebbtide.autoscale.priority import AMPLE_S, CATCH_UP_S, HOPELESS_S, counted_slack_s, weights
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.protocol import peer
+from ebbtide.protocol.control import Directive
 from ebbtide.runtime.worker.core import Worker
 from tests.runtime.stage import Stage
 from tests.sim.ring import Ring
@@ -65,3 +68,9 @@ def test_a_job_that_stays_late_leaves_a_quarter_to_one_that_has_no_slack_left():
 
 def test_a_job_that_is_far_behind_counts_as_one_with_no_slack():
     assert list(map(counted_slack_s, (5, -5, -HOPELESS_S, -1e4))) == [5, -5, -HOPELESS_S, 0]
+
+
+def test_a_job_that_yields_counts_as_having_ample_slack(heard, monkeypatch):
+    monkeypatch.setattr("tests.runtime.stage.Directive", partial(Directive, yields=True))
+    Stage(Ring(2, 10**9), 2, shares=True).run_to(3)
+    assert heard[-1].slack_s == pytest.approx(AMPLE_S)

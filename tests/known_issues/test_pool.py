@@ -8,7 +8,6 @@ import pytest
 from ebbtide.lab.simulate.run import simulate
 from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
-from tests.autoscale.test_adaptive_fleets import stretches_in_a_drought
 from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
 from tests.scheduler.rig import SLOTS, Pool
@@ -48,11 +47,6 @@ def test_a_job_whose_messages_cost_a_quarter_more_than_under_mpi_ends_within_its
 @pytest.mark.xfail(reason="a job that more workers should speed up tries sharing before it has slack", strict=True)
 def test_a_widened_job_is_on_time_whenever_it_would_be_under_fixed_though_its_first_shared_cores_are_slow():
     assert worst_stretch_where_fixed_is_on_time(True, 0.04, 0.4) <= 1.10
-
-
-@pytest.mark.xfail(reason="shared cores go by slack, and no job is sure of those that it had", strict=True)
-def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late():
-    assert max(stretch for name, stretch in stretches_in_a_drought().items() if name != "first") <= 1.10
 
 
 @pytest.mark.xfail(reason="the simulator has no model of a host that is short of CPU", strict=True)

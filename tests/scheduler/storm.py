@@ -103,10 +103,10 @@ class Storm:
         assert len(pool.cloud.running) <= 1.25 * enough + 1, f"{len(pool.cloud.running)} machines, for {enough}"
 
     def _has_room(self, job: Job) -> bool:
-        """Its machines are hardly overfull on average, or by no more than one of its workers in all."""
-        planned, slots, share = self.pool.planned(), self.pool.slots, job.cores / job.size
+        """Its machines are hardly overfull on average."""
+        planned, slots = self.pool.planned(), self.pool.slots
         fill = sum(count * planned[machine] / slots for machine, count in job.members.items()) / job.size
-        return not job.need or fill <= MOST_FILL or job.cores * (1 - 1 / fill) <= share
+        return not job.need or fill <= MOST_FILL
 
     def _check_quiet(self) -> None:
         pool = self.pool

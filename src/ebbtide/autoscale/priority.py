@@ -17,9 +17,13 @@ MOST_HALVINGS_WITHOUT_SLACK = 2  # so that a job which stays late cannot make th
 IDLE_BELOW = 0.25  # a job that weighs less than this runs in the time that the others leave
 
 
-def counted_slack_s(slack_s: float, has_spare_ranks: bool = False) -> float:
-    """Going first cannot save a job that is far behind, so that one counts as if it had merely no slack."""
-    return max(min(slack_s, AMPLE_S), min(-slack_s - 2 * HOPELESS_S, 0.0)) + CATCH_UP_S * has_spare_ranks
+def counted_slack_s(slack_s: float, has_spare_ranks: bool = False, yields: bool = False) -> float:
+    """Going first cannot save a job that is far behind, so that one counts as if it had merely no slack.
+
+    A job that `yields` has caused a shortage, and never goes before one that is short of slack.
+    """
+    counted_s = max(min(slack_s, AMPLE_S), min(-slack_s - 2 * HOPELESS_S, 0.0)) + CATCH_UP_S * has_spare_ranks
+    return max(counted_s, AMPLE_S) if yields else counted_s
 
 
 def weights(slacks_s: Sequence[float]) -> list[float]:

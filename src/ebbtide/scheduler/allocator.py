@@ -12,10 +12,12 @@ a bounded amount of work (`effort`), and leaves the rest to the next.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Container, Sequence
 
 from msgspec import structs
 
+from ebbtide.autoscale.adaptive import LEAP
 from ebbtide.base.work import Work, finish
 from ebbtide.scheduler.admit import owners_caps, within_capacity, within_quota
 from ebbtide.scheduler.admit_arithmetic import Matching
@@ -26,7 +28,7 @@ from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.level import Leveller
 from ebbtide.scheduler.machine_costs import MachineCosts, MachineTimes
-from ebbtide.scheduler.occupancy import Occupancy
+from ebbtide.scheduler.occupancy import Cores, Occupancy
 from ebbtide.scheduler.place import Placement
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Grant, Plan, Stage, Wait
 from ebbtide.scheduler.provision import Need, Provisioner
@@ -39,6 +41,7 @@ LEVEL_EVERY_S = 3.0
 LEAST_CHANGE = 0.1  # of a job's need, for that to be recorded anew
 MOST_RECORDED = 50  # such changes in one pass, since each is a write to the record store
 MOST_LENDERS = 200  # jobs that begin to share in one pass, for the same reason
+USUAL_S = 1200.0  # the memory of the average that gives a job's usual need. It stands still in a drought.
 SHORT_FILL = 1.1  # a job whose machines are this much fuller than they should be is listed as waiting
 
 
@@ -57,6 +60,8 @@ class Allocator:
         self._waits: list[Wait] = []  # of the last pass's placement
         self._levelled_at = -math.inf
         self._retried: set[str] = set()  # see `Supply`
+        self._usual_needs: dict[str, float] = {}  # by job
+        self._averaged_at = -math.inf
 
     def plan(self, now: float, ledger: Ledger, demands: Sequence[Demand], times: MachineTimes | None = None) -> Plan:
         return finish(self.planning(now, ledger, demands, times=times))
@@ -110,6 +115,7 @@ class Allocator:
         self._retried = supply.barred & self._retried.union(*(t.workers.keys() & t.demand.barred for t in restarted))
         plan = Plan(waits=match.waits + self._all_waits(placement, tenants), is_urgent=placement.is_urgent)
         plan.backfilled, plan.preempted = match.queue.backfilled, match.queue.preempted
+        plan.yielding = self._yielding(supply, match.jobs)
         is_due = now - self._levelled_at >= LEVEL_EVERY_S or any(t.reasons and not t.whole for t in tenants)
         if may_level and is_due:
             self._levelled_at = now
@@ -118,21 +124,22 @@ class Allocator:
             plan.loads = occupancy.loads(tenants)
 
         held_back: set[str] = set()
-        crowded = occupancy.crowded()
+        crowded, unmet = occupancy.crowded(), _unmet(tenants)
         for tenant in (tenant for tenant in tenants if tenant.workers):
             if tenant.demand.stage is Stage.RUNNING and tenant.workers == tenant.demand.members:
                 tenant.reasons.clear()  # its moves have cancelled out
             is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant, ledger.machines))
             _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
-            if not is_whole and (missing := _shortfall(tenant, occupancy)) is not None:
+            if not is_whole and (missing := _shortfall(tenant, occupancy, unmet)) is not None:
                 plan.waits.append(supply.explain(tenant, tenant.size, missing, 0.0, 0.0, "more for its workers"))
                 if missing and tenant.awaits_whole_cores and not tenant.demand.busy:
                     held_back.add(tenant.demand.job)
-            is_crowded, job = not (is_whole or crowded.isdisjoint(tenant.workers)), tenant.demand.job
+            is_crowded, job = not is_whole and bool(missing or crowded & tenant.workers.keys()), tenant.demand.job
             if is_crowded and (self._provisioner.is_adding_for(job) or not any(occupancy.candidates(tenant, True))):
                 held_back.add(job)
             yield
 
+        self._handoffs.still_since.update({grant.job: now for grant in plan.grants})  # it may end before the next pass
         _blame_caps(plan, tenants, caps, match.queue.is_handing_over)
         used = occupancy.occupied.union(*(grant.workers for grant in plan.grants))
         if not only_recoveries:
@@ -143,6 +150,14 @@ class Allocator:
         queued, stranded = placement.queued, placement.stranded
         self._provisioner.provision(plan, supply, need, empty, leaving, queued, stranded, held_back)
         return plan
+
+    def _yielding(self, supply: Supply, demands: Sequence[Demand]) -> set[str]:
+        """In a drought, the jobs that need far more than before it. Their neighbours are not to be late for that."""
+        kept = 1.0 if supply.short else math.exp((self._averaged_at - supply.now) / USUAL_S)
+        needs, usual = {d.job: d.need for d in demands if d.need}, self._usual_needs
+        self._usual_needs = {job: need + kept * (usual.get(job, need) - need) for job, need in needs.items()}
+        self._averaged_at = supply.now
+        return {job for job, need in needs.items() if supply.short and need > LEAP * self._usual_needs[job]}
 
     def _all_waits(self, placement: Placement, tenants: Sequence[Tenant]) -> list[Wait]:
         """A job that the pass did not reach waits for the same reason as before."""
@@ -166,17 +181,29 @@ def _need_to_record(plan: Plan, tenant: Tenant) -> float:
     return need if abs(need - recorded) > LEAST_CHANGE * recorded and len(plan.needs) < MOST_RECORDED else recorded
 
 
-def _shortfall(tenant: Tenant, occupancy: Occupancy) -> float | None:
+def _unmet(tenants: Sequence[Tenant]) -> Cores:
+    """The room that sharing jobs want and are not allowed. Their workers compete for it all the same."""
+    unmet: Cores = defaultdict(float)
+    for tenant in tenants:
+        if not tenant.whole and tenant.demand.sharing and tenant.cores < tenant.demand.cores:
+            for machine, count in tenant.workers.items():
+                unmet[machine] += count * (min(tenant.demand.cores / tenant.size, 1.0) - tenant.wants)
+    return unmet
+
+
+def _shortfall(tenant: Tenant, occupancy: Occupancy, unmet: Cores) -> float | None:
     """The cores that a job that shares is waiting for, if it waits. They are 0 if it is not allowed them."""
     demand = tenant.demand
     if tenant.size != demand.size:  # it is listed already, as waiting for workers
         return None
-    lacking = tenant.cores * (1 - 1 / max(occupancy.fill(tenant), 1.0))
+    fill = occupancy.fill(tenant)
+    lacking = tenant.cores * (1 - 1 / max(fill, 1.0))
     if tenant.awaits_whole_cores:
         return max(lacking, tenant.least) if tenant.cores >= demand.size else 0.0
-    if lacking > max(tenant.cores * (1 - 1 / SHORT_FILL), tenant.wants):
+    if fill > SHORT_FILL:
         return lacking
-    return 0.0 if tenant.cores * SHORT_FILL < demand.cores else None
+    is_squeezed = bool(unmet) and fill + occupancy.mean_part(tenant, unmet) > SHORT_FILL
+    return 0.0 if is_squeezed or tenant.cores * SHORT_FILL < demand.cores else None
 
 
 def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float], is_handing_over: bool) -> None:

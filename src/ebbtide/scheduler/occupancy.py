@@ -218,7 +218,7 @@ class Occupancy:
 
     def fill(self, tenant: Tenant) -> float:
         """The room that is given to sharing jobs on a tenant's machines, over the cores that those have for them."""
-        return self._mean_part(tenant, self.shared)
+        return self.mean_part(tenant, self.shared)
 
     def loads(self, tenants: Sequence[Tenant]) -> dict[str, MachinesLoad]:
         sharers = [tenant for tenant in tenants if tenant.size and not tenant.whole]
@@ -226,10 +226,10 @@ class Occupancy:
         for tenant in sharers:
             for machine, count in tenant.workers.items():
                 needed[machine] += tenant.sharing.need * count / tenant.size * self._costs.get(machine, 1.0)
-        figures = ((tenant, self._mean_part(tenant, needed), self.fill(tenant)) for tenant in sharers)
+        figures = ((tenant, self.mean_part(tenant, needed), self.fill(tenant)) for tenant in sharers)
         return {tenant.demand.job: MachinesLoad(load, load / fill) for tenant, load, fill in figures if fill}
 
-    def _mean_part(self, tenant: Tenant, counts: Cores) -> float:
+    def mean_part(self, tenant: Tenant, counts: Cores) -> float:
         total = workers = 0.0
         for machine, count in tenant.workers.items():
             if machine in self.cores:

@@ -223,6 +223,7 @@ class Plan(Struct):
     waits: list[Wait] = []  # every job that waits now; one that was granted part of its growth is in both lists
     backfilled: dict[str, Ground] = {}  # new jobs that are admitted ahead of their turn
     preempted: dict[str, str] = {}  # jobs to suspend, each with the job that it makes room for
+    yielding: set[str] = set()  # jobs that share, and give way on their machines to any that is short of slack
     is_urgent: bool = False  # jobs that have to leave a machine were left to the next pass, which should come soon
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""

@@ -219,6 +219,9 @@ class Planner:
                 waits[wait.job] = structs.replace(wait, reason=f"{wait.reason}; {_HOSTS_ARE_THE_QUOTA}")
         for job in seen:
             allocation.set_wait(job, now, waits.get(job.id))
+            if job.sizing.yields != (job.id in plan.yielding):
+                job.sizing.yields = job.id in plan.yielding
+                self._outbox.resend_directives([job.id])
             if job.id in waits:
                 yield
         self._keepers.spare_holders(now, plan)

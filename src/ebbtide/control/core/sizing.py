@@ -21,6 +21,7 @@ class Sizing:
         self.recommendation: Recommendation | None = None
         self.resize_reason: str | None = None  # the policy's, from when it first asked for a size that is yet to come
         self.machines_load: MachinesLoad | None = None  # as the allocator last found it
+        self.yields = False  # as in `Directive`
         self.decided_at = 0.0
         self.lag_s = 0.0  # the job's time outside its iterations
         self.wait: Wait | None = None  # why the allocator's last pass did not meet the job's demand

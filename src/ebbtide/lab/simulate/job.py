@@ -56,6 +56,7 @@ class VirtualJob:
         self.job, self.outcome, self.totals = job, JobOutcome(job.name, job.submit_s), Totals()
         self.layout: Layout | None = None
         self.tasks: dict[int, str] = {}  # that own its ranks
+        self.yields = False  # as in `Directive`
         self.used_s = 0.0  # core-seconds, with those that rollbacks have wasted
         self._rebalances, self._charges, self._machines = rebalances, charges, machines
         self._ranks, self._work_s = Ranks(job, seed), Costs(job, seed).work_s.tolist()
@@ -114,7 +115,8 @@ class VirtualJob:
         """As its coordinator sends it to the workers."""
         cautious_s = self._bias * self.totals.fixed_s * (1 - self._charges.baseline_doubt)
         limits = self.job.limits
-        return counted_slack_s(limits.stretch * cautious_s - self.elapsed_s(now), limits.has_spare(self._ranks.count))
+        slack_s = limits.stretch * cautious_s - self.elapsed_s(now)
+        return counted_slack_s(slack_s, limits.has_spare(self._ranks.count), self.yields)
 
     def elapsed_s(self, now: float) -> float:
         return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s

@@ -186,6 +186,8 @@ class World:
             self._set_need(self.runs[job], need)
         for job, load in plan.loads.items():
             self.runs[job].machines_load = load
+        for job, run in self.runs.items():
+            run.job.yields = job in plan.yielding
         ledger.carry_out(now, plan)
         actions = ledger.step(now)
         for key, value in actions.writes.items():

@@ -75,7 +75,8 @@ class Attempt:
             return None
         load = with_reference(self.meter.model.load(), directive.limits, self._speed)
         slack_s = cautious_slack_s(load, directive.limits.stretch, load.wall_s + directive.lag_s)
-        return float(counted_slack_s(slack_s, directive.limits.has_spare(self.spec.blocks))) / self._speed
+        has_spare_ranks = directive.limits.has_spare(self.spec.blocks)
+        return float(counted_slack_s(slack_s, has_spare_ranks, directive.yields)) / self._speed
 
     def is_controller_away(self, now: float) -> bool:
         return now - self.directive_heard_at > CONTROLLER_AWAY_S
