@@ -72,15 +72,14 @@ def stretches_in_a_drought(others, charges=None, cliff=2000):
     return pressed.pop("first"), pressed
 
 
-@pytest.mark.parametrize(("charges", "cliff"), [(LIGHT_RANKS, 1500), (None, 2000)], ids=["light ranks", "usual ranks"])
-def test_in_a_mild_drought_a_job_whose_work_leaps_leaves_its_neighbours_their_slack(charges, cliff):
-    first, neighbours = stretches_in_a_drought(4, charges, cliff)
-    assert max(neighbours.values()) < 1.06
-    assert (first > 1.10) == (charges is LIGHT_RANKS), "with usual ranks, the room that it had kept is enough"
+def test_a_leap_in_a_mild_drought_makes_no_job_late_and_leaves_the_neighbours_their_slack():
+    first, neighbours = stretches_in_a_drought(4)
+    assert first <= 1.10 and max(neighbours.values()) < 1.06
 
 
-def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late_and_does_not_starve():
-    first, neighbours = stretches_in_a_drought(8)
+@pytest.mark.parametrize("world", [(8,), (4, LIGHT_RANKS, 1500)], ids=["usual ranks", "light ranks"])
+def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late_and_does_not_starve(world):
+    first, neighbours = stretches_in_a_drought(*world)
     assert 1.10 < first < 1.5 and max(neighbours.values()) <= 1.10
 
 

@@ -111,6 +111,17 @@ def test_a_job_that_cannot_catch_up_is_not_moved_to_a_slower_machine_to_save_mon
     assert job.members == {own: 4}
 
 
+def test_a_job_that_cannot_catch_up_is_not_crowded_onto_the_only_fast_machine_to_save_money():
+    pool, (own, fast, slower) = pool_of(3, SLOTS, quota=10)
+    job = spread(pool, "job", {own: SLOTS}, 5.0, spare=False, probes_s={own: 1.0}, slack_s=100.0)
+    spread(pool, "neighbour", {fast: SLOTS}, 5.3, spare=False, probes_s={fast: 1.0}, anchored=True)
+    place(pool, "other", {slower: 1}, anchored=True, probes_s={slower: 1.3})
+    pool.restart()  # so that the probes are read at once
+    for _ in range(300):
+        pool.tick()
+        assert pool.planned()[fast] <= 1.1 * SLOTS and slower not in job.members
+
+
 def test_it_leaves_a_machine_that_proves_slower_than_its_first_once_its_slack_is_short():
     pool, (own, slower) = pool_of(2, SLOTS)
     place(pool, "other", {own: 1, slower: 1}, anchored=True)

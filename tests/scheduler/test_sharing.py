@@ -15,7 +15,7 @@ from tests.scheduler.rig import SLOTS, UPPER, Job, Pool, sharing_for
 from tests.scheduler.storm import Storm
 
 
-@pytest.mark.parametrize("seed", [*range(24), 138, 1070, 1476, 1588, 1704, 2171, 2475, 2852, 20455])
+@pytest.mark.parametrize("seed", [*range(24), 64, 70, 79, 138, 1070, 1476, 1588, 1704, 2171, 2475, 2852, 20455])
 def test_after_any_storm_every_job_is_served_and_nothing_moves(seed: int) -> None:
     Storm(seed).play()
 

@@ -301,6 +301,8 @@ class Placement:
                 rooms = self._rooms_to_run(tenant, count, wanted=False)
             elif sum(rooms.values()) < count and not tenant.whole and is_by_choice:
                 rooms = picker.rooms(tenant, count, False, barred)  # its cores are there, but in fractions
+                if not tenant.sharing.has_spare_ranks:  # it might find no other machine fast enough to relieve it
+                    rooms = {m: min(room, self._occupancy.room(tenant, m) + 1) for m, room in rooms.items()}
             # Being split over more machines would slow such a job more than a slow machine does.
             if moves_whole := tenant.is_packed and machine in supply.slow and machine not in supply.barred:
                 rooms = {m: room for m, room in rooms.items() if m in tenant.workers or room >= count}
