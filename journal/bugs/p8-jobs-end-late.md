@@ -11,13 +11,9 @@ by [a lower cap, and by their own shrinks](p4-caps-and-shrinks-cut-claims.md).
 Jobs also [shared cores without the slack to leave them again](sharing-makes-a-job-late.md). And jobs whose work rose thirtyfold just before their ends took 1.13 to 1.25,
 until a job with no slack was given room for 0.95 of its fixed size.
 
-**Still open.** Since [steering by load](../steering-at-scale.md), a job shares cores before it has the slack to wait for whole ones.
-That is what lowers the bill of short jobs, and it gives up what the earlier rules held. In virtual time:
+Steering by load at first gave up two promises, on dear shared cores and on neighbours in a drought. [Both hold again.](../restoring-the-steerings-promises.md)
 
-| what happens | stretch |
-| --- | --- |
-| Shared cores make a job take 1.1 to 1.4 times as long, however much room it has, and whole ones take a boot. | up to 1.15 for a while, or 1.43 with spare ranks |
-| In a drought, one job's work leaps, and its eight neighbours had no more than they needed. | 1.10 to 1.11 for all |
+**Still open.** A job with spare ranks shares before it has any slack. Where shared cores make it take 1.4 times as long, and whole ones take a boot, it stands at 1.42 for a while in virtual time, and then catches up.
 
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
 long serial phases lose time beside others. On uneven machines [one took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).

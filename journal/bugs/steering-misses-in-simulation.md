@@ -11,6 +11,12 @@ Status: partly fixed
 | They make 5.5 handoffs each, where we aim for 5. | Not found. Each job is on about twelve machines, and new ones come in several waves. |
 | Among 400 steady jobs, of which one had lost two minutes, a tight one stood at 1.100 after 20 minutes. | Not found. Tight jobs lose time when they try sharing. |
 
-Those figures are from before [three rules](../steering-at-scale.md#after-the-larger-reserve) that ended the starving among twelve jobs, and the reversals of small pools. Among 60 jobs, some still starve.
+Those figures are from before [three rules](../steering-at-scale.md#after-the-larger-reserve) that ended the starving among twelve jobs, and the reversals of small pools. Among 60 jobs, one to six still starve
+[now that a leap is followed at once](../restoring-the-steerings-promises.md), against three to nine before, and they make 4.7 to 5.6 handoffs each.
+
+Two more misses are open:
+
+- Under claims, the neighbours of a job that leapt in a drought took under 1.06. They now take up to 1.08, as they do with no drought, since a job spends its slack down to about half a minute.
+- A tight job that is moved to a slower machine leaves it only for free cores on a fast one. Nothing makes room there, and one such job took 1.21.
 
 **Test.** `tests/known_issues/test_steering.py`.

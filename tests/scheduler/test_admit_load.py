@@ -161,7 +161,7 @@ class OwnersByLoadStorm(ByLoad, OwnersStorm):
     pass
 
 
-@pytest.mark.parametrize("seed", [7, 29, 33, 59, 64, 73])  # these overbook the quota
+@pytest.mark.parametrize("seed", [7, 29, 33, 50, 59, 64, 73])  # these overbook the quota
 @pytest.mark.parametrize("storm", [ByLoadStorm, OwnersByLoadStorm])
 def test_the_pools_promises_hold_under_random_trouble(storm, seed):
     storm(seed).play()
