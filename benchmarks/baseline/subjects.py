@@ -15,6 +15,7 @@ HERE = Path(__file__).parent
 # The iterations of each.
 SOLVERS = {"krylov": 30, "stencil": 16, "transpose": 16, "spectral": 16, "boltzmann": 16, "particles": 16, "sweep": 16}
 FLEET = {"seismic": 30, "groundwater": 30, "wildfire": 40, "tokamak": 40, "oilfield": 24, "shield": 30}
+FLEET |= {"antenna": 30, "burner": 30}  # nothing has been tuned on these two
 HABITS = {"sleeps": 30, "pauses": 30, "writes": 30, "polls": 30, "spawns": 30}
 PUBLIC = RECIPES | {
     "droplet": Recipe("lmp -in droplet.in -log none -var steps 1200", uses_open_mpi=True),

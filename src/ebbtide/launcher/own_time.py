@@ -13,6 +13,8 @@ from ebbtide.base import linux
 from ebbtide.fabric.events import Counters
 from ebbtide.launcher.resident import Resident
 
+LAUNCH_S = 0.2  # the least that `mpiexec` takes to start and end a program, beyond the ranks' own loading
+
 
 class Spent(NamedTuple):
     """A rank's time in one round."""
@@ -67,7 +69,7 @@ class OwnTime:
         self._clock_s = max(min(now.clock_s + uncounted_s, most_s), now.clock_s)
         if not resident.is_alive:  # the library's count of work includes sleeps
             computed_s = min(computed_s, charged_s)
-        return Spent(max(computed_s, 0.0), children_s, self._clock_s)
+        return Spent(max(computed_s, 0.0), children_s, self._clock_s + (0.0 if resident.hooks else LAUNCH_S))
 
     def _read_cpu_s(self) -> tuple[float, float]:
         """What all of the rank's processes have used since the last round, and all but its first."""

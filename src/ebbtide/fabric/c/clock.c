@@ -1,6 +1,6 @@
 /* Sorts a rank's time into work, waiting, and this library's own, and keeps the critical-path clock.
  *
- * That clock is logical. It advances only by the program's own time and by what an ideal MPI would spend on messages.
+ * That clock is logical. It advances only by the program's own time and by what a good MPI would spend on messages.
  * Each message carries the time at which it would arrive, and its receiver cannot go on before then. Ranks that would
  * share a core at the job's fixed size take turns on that core's clock. So the largest reading in a job is what the job
  * would have taken under mpiexec, wherever its ranks are. No result depends on it. See journal/fixed-size-clock.md.
@@ -11,8 +11,10 @@
 #include <unistd.h>
 
 enum {
-    CALL_NS = 100,                /* for the sender of a message, and again for its receiver */
-    COPY_BYTES_PER_NS = 10,       /* the one copy that any MPI makes */
+    /* These four follow the shared memory of Open MPI and MPICH. See journal/baseline-and-the-slowest-core.md. */
+    CALL_NS = 250, /* for the sender of a message, and again for its receiver */
+    COPY_BYTES_PER_NS = 7,
+    FIRST_BYTES = 4096, FIRST_BYTES_PER_NS = 2, /* what a message's beginning costs besides, until the copy streams */
     NETWORK_NS = 15 * MICROSECOND, /* the latency of TCP between two machines */
     NETWORK_BITS_PER_NS = 10,      /* of a machine */
     MOST_SHARERS = 6,              /* a machine with more ranks has a faster network */
@@ -229,7 +231,7 @@ int64_t clock_send(int to, int64_t bytes) {
 
 void clock_receive(int64_t arrival_ns, int64_t bytes) {
     own->counters.clock_ns = larger(own->counters.clock_ns, arrival_ns);
-    advance(CALL_NS + bytes / COPY_BYTES_PER_NS);
+    advance(CALL_NS + smaller(bytes, FIRST_BYTES) / FIRST_BYTES_PER_NS + bytes / COPY_BYTES_PER_NS);
 }
 
 /* For Python jobs. Brings the counters up to date, and adds time that stands for work but used no processor. A negative
