@@ -14,13 +14,8 @@ from tests.autoscale.test_real_cores import baseline_over_truth
 from tests.autoscale.test_shared_cores import spread, started
 
 
-def on_uneven_cores(
-    core_spread, floats=True, blocks=72, shape=None, stolen=0.0, machine_cores=8, seed=0, probed_part=1.0, hops=True
-):
-    """The baseline, as it is and less its doubt, over `mpiexec`'s time. The first 100 iterations are left out.
-
-    A floating block `hops` over all cores within an iteration, or else stays on one that it has drawn.
-    """
+def on_uneven_cores(core_spread, floats=True, blocks=72, shape=None, stolen=0.0, machine_cores=8, seed=0):
+    """The baseline, as it is and less its doubt, over `mpiexec`'s time. The first 100 iterations are left out."""
     solver = Solver(blocks, Limits(8, 1, 8), lambda _: 8.0, shape, 0.0, computes=True, per_machine=machine_cores)
     solver.model.configure(solver.limits, rebalances=False)
     random, costs = np.random.default_rng(seed), shape(0) if shape else np.ones(blocks)
@@ -28,13 +23,11 @@ def on_uneven_cores(
     for _ in range(300):
         cores = random.lognormal(0, core_spread, 8)
         samples = {
-            task: [(cpu, 1e-4 * cores[cpu] ** probed_part * random.lognormal(task / 50, 0.12), stolen) for cpu in cpus]
+            task: [(cpu, 1e-4 * cores[cpu] * random.lognormal(task / 50, 0.12), stolen) for cpu in cpus]
             for task, cpus in enumerate(random.integers(8, size=(8, 4)))
         }
         solver.model.sampled_cores(samples, floats)
         felt = np.full(blocks, cores.mean()) if floats and blocks > 8 else cores[solver.owners]
-        if not hops:
-            felt = random.permutation(np.resize(cores, blocks))
         solver.step(spoil=lambda timings, by=felt: np.multiply(timings, by, out=timings))
         load = solver.model.load()
         totals.append((load.baseline_s, load.doubt_s, totals[-1][2] + (loads * cores).max() * (1 + stolen)))
@@ -48,15 +41,6 @@ def test_ranks_that_float_earn_most_of_the_wait_for_the_slowest_core(core_spread
     baseline, cautious = on_uneven_cores(core_spread, seed=seed)
     wait = 1.42 * core_spread  # for the slowest of eight, which is that many standard deviations out
     assert (1 + 0.65 * wait) / (1 + wait) - 0.001 < baseline < 1.01 and cautious < 1
-
-
-@pytest.mark.parametrize("probed_part", [0.7, 1.0])
-@pytest.mark.parametrize("core_spread", [0.1, 0.2])
-def test_blocks_whose_times_scatter_with_their_cores_earn_the_wait_that_the_probe_shows_in_part(
-    core_spread, probed_part
-):
-    baseline, cautious = on_uneven_cores(core_spread, blocks=24, probed_part=probed_part, hops=False)
-    assert baseline == pytest.approx(1, abs=0.025) and cautious < 1
 
 
 @pytest.mark.parametrize(

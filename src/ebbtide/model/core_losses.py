@@ -2,8 +2,8 @@
 
 A virtual machine's cores run fast or slow for seconds at a time, and its host takes them away for moments. `mpiexec`
 waits for the slowest core. Ranks that float visit all cores, so their times average that wait away. Both losses are
-bounded by the probe, so no change in the job's work can pass for one.
-See journal/baseline-on-rented-machines.md and journal/baseline-and-the-slowest-core.md.
+measured by the probe alone, so no change in the job's work can pass for one.
+See journal/baseline-on-rented-machines.md.
 """
 
 import math
@@ -22,10 +22,8 @@ MEMORY = 4000  # samples; about two minutes of a job of eight workers
 LEAST_SAMPLES = 200
 FARTHEST = math.log(1.8)  # between two samples; beyond that, one was interrupted
 CHANCE_SIGMAS = 1.5
-# A host keeps a virtual core that never sleeps in one place, and so beside one neighbour. Ranks under `mpiexec` never
-# sleep, and ours do. So `mpiexec` meets up to this many times the variance between cores that the probe finds.
-SPINNING = 2.0
-MOST_SPREAD, MOST_STOLEN = 0.25, 0.25
+FELT = 0.9  # of the probe's change with its core, by a solver
+MOST_SPREAD, MOST_STOLEN = 0.2, 0.25
 DOUBT = 0.25  # of both losses
 
 
@@ -68,26 +66,23 @@ class CoreLosses:
             self.same_core.add(float(squares[same].mean()), samples)
             self.other_core.add(float(squares[other].mean()), samples)
 
-    def spread(self, block_noise: float) -> float:
-        """The relative standard deviation of a machine's cores over a round, as far as chance cannot explain it.
-
-        It exceeds the probe's figure only as far as the blocks' own times scatter from one iteration to the next.
-        """
+    @property
+    def spread(self) -> float:
+        """The relative standard deviation of a machine's cores over a round, as far as chance cannot explain it."""
         same, other = self.same_core, self.other_core
         if same.samples < LEAST_SAMPLES:
             return 0.0
         chance = CHANCE_SIGMAS * same.value * math.sqrt(4 / same.samples)
-        variance = max(other.value - same.value - chance, 0.0)
-        return min(math.sqrt(min(max(block_noise**2, variance), SPINNING * variance)), MOST_SPREAD)
+        return min(FELT * math.sqrt(max(other.value - same.value - chance, 0.0)), MOST_SPREAD)
 
     @property
     def stolen_part(self) -> float:
         return min(self.stolen.value, MOST_STOLEN) if self.stolen.samples >= LEAST_SAMPLES else 0.0
 
-    def slowest_core_s(self, loads: NDArray[np.float64], blocks: int, block_noise: float) -> float:
+    def slowest_core_s(self, loads: NDArray[np.float64], blocks: int) -> float:
         """How much longer the slowest of these fixed-size workers would take, if each kept to one core.
 
         Each of a worker's floating blocks has met one core at least, so a part of the spread may be in `loads` already.
         """
-        missing = self.spread(block_noise) * math.sqrt(1 - len(loads) / blocks)
+        missing = self.spread * math.sqrt(1 - len(loads) / blocks)
         return max(expected_slowest(loads, loads * loads, missing) - float(loads.max()), 0.0) if missing else 0.0

@@ -183,5 +183,5 @@ class FixedSizeTimer:
         if hides_slowest:
             loads = np.add.reduceat(seen.times, self._first_blocks).astype(np.float64) + TINY_S
             believed = compute_s / (seen.fixed_s + seen.serial_s + TINY_S)  # less than all, after a stall
-            waits_s = losses.slowest_core_s(loads, len(seen.times), self._state.weights.noise) * believed
+            waits_s = losses.slowest_core_s(loads, len(seen.times)) * believed
         return waits_s + compute_s * losses.stolen_part * min(self.fixed_size / (self.machine_cores or 1), 1.0)
