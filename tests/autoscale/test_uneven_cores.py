@@ -56,6 +56,14 @@ def test_time_that_the_host_steals_counts_as_far_as_mpiexec_would_lose_it_too(st
     assert baseline == pytest.approx((1 + counted) / (1 + stolen), rel=1e-3)
 
 
+@pytest.mark.parametrize(("robbed", "counted"), [({"m00"}, 0.01), ({"m00", "m01", "m02"}, 0.2)])
+def test_time_that_is_stolen_from_one_machine_of_several_earns_no_slack(robbed, counted):
+    solver = spread(per_machine=8)
+    samples = {task: [(0, 1e-4, 0.2 if name in robbed else 0.01)] * 60 for task, name in solver.workers.items()}
+    solver.model.sampled_cores(samples, floats=True)
+    assert baseline_over_truth(solver) == pytest.approx(1 + counted, rel=1e-3)
+
+
 @pytest.mark.parametrize("first", [0.7, 1.0, 1.4])
 def test_among_machines_that_differ_the_luck_of_the_first_does_not_set_the_baseline(first):
     solver = Solver(96, Limits(8, 1, 96), lambda _: 8.0, serial_s=0.0, computes=True)

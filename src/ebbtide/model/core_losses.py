@@ -7,8 +7,9 @@ See journal/baseline-on-rented-machines.md.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
+from statistics import median_low
 
 import numpy as np
 from numpy.typing import NDArray
@@ -46,9 +47,9 @@ class CoreLosses:
     # Half the squared difference between the logarithms of two samples, from one round and one machine.
     same_core: Mean = field(default_factory=Mean)
     other_core: Mean = field(default_factory=Mean)
-    stolen: Mean = field(default_factory=Mean)
+    stolen_from: dict[str, Mean] = field(default_factory=dict)  # each of the job's machines
 
-    def add(self, by_worker: Sequence[Sequence[CoreSample]], floats: bool) -> None:
+    def add(self, machine: str, by_worker: Sequence[Sequence[CoreSample]], floats: bool) -> None:
         """Takes one round's samples from one machine.
 
         Each process has its own luck with the probe's memory, so pairs are of two workers. Beside pinned ranks, a core
@@ -56,7 +57,7 @@ class CoreLosses:
         """
         workers = np.repeat(np.arange(len(by_worker)), [len(samples) for samples in by_worker])
         cpus, seconds, stolen = np.array([sample for samples in by_worker for sample in samples]).T
-        self.stolen.add(float(stolen.mean()), len(stolen))
+        self.stolen_from.setdefault(machine, Mean()).add(float(stolen.mean()), len(stolen))
         logs = np.log(seconds)
         squares = np.minimum(np.abs(logs[:, None] - logs), FARTHEST) ** 2 / 2
         pairs, is_same = workers[:, None] != workers, cpus[:, None] == cpus
@@ -65,6 +66,9 @@ class CoreLosses:
             samples = min(int(same.any(axis=1).sum()), int(other.any(axis=1).sum()))
             self.same_core.add(float(squares[same].mean()), samples)
             self.other_core.add(float(squares[other].mean()), samples)
+
+    def keep(self, machines: Collection[str]) -> None:
+        self.stolen_from = {name: stolen for name, stolen in self.stolen_from.items() if name in machines}
 
     @property
     def spread(self) -> float:
@@ -77,7 +81,9 @@ class CoreLosses:
 
     @property
     def stolen_part(self) -> float:
-        return min(self.stolen.value, MOST_STOLEN) if self.stolen.samples >= LEAST_SAMPLES else 0.0
+        """On a typical machine, so that one whose host is overloaded earns nothing."""
+        parts = [stolen.value * (stolen.samples >= LEAST_SAMPLES) for stolen in self.stolen_from.values()]
+        return min(median_low(parts or [0.0]), MOST_STOLEN)
 
     def slowest_core_s(self, loads: NDArray[np.float64], blocks: int) -> float:
         """How much longer the slowest of these fixed-size workers would take, if each kept to one core.

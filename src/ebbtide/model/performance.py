@@ -121,8 +121,9 @@ class PerformanceModel:
         by_machine = defaultdict(list)
         for task, own in samples.items():
             by_machine[self._layout.machines[task]].append(own)
-        for by_worker in by_machine.values():
-            self._state.core_losses.add(by_worker, floats)
+        for machine, by_worker in by_machine.items():
+            self._state.core_losses.add(machine, by_worker, floats)
+        self._state.core_losses.keep(self._layout.names)
 
     def moved(self, pause_s: float, blocks: int) -> None:
         """Takes the measured cost of a finished change of map."""
