@@ -86,7 +86,8 @@ def keys(struct, path=()):
     tables = []
     for field in msgspec.inspect.type_info(struct).fields:
         if inner := tables_in(field.type):
-            tables.append((inner[0], (*path, field.name)))
+            is_by_name = isinstance(field.type, msgspec.inspect.DictType)
+            tables.append((inner[0], (*path, field.name + '."NAME"' * is_by_name)))
         elif not (len(path) > 1 and field.name in COPIED_FROM_CLOUD):
             has_default = field.default not in (msgspec.NODEFAULT, None, "", ())
             default = has_default and re.sub(r"\.0(?=$|[,\]])", "", json.dumps(msgspec.to_builtins(field.default)))
