@@ -8,7 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 CASES = Path(__file__).with_name("cases")
-DEBIAN_PACKAGES = "git make gfortran g++ libmpich-dev lammps quantum-espresso quantum-espresso-data mrbayes-mpi"
+DEBIAN_PACKAGES = """git make gfortran g++ libmpich-dev lammps quantum-espresso quantum-espresso-data mrbayes-mpi
+openfoam openfoam-examples"""
+os.environ.setdefault("WM_PROJECT_DIR", "/usr/share/openfoam")
 
 _PRELUDE = """
 checkout() { git clone -q "${GITHUB_MIRROR:-https://github.com}/$1" source; git -C source checkout -q $2; }
@@ -73,6 +75,16 @@ RECIPES = {
         "cp /usr/share/espresso/pseudo/Si.pz-vbc.UPF .",
         uses_open_mpi=True,
         timings=r"starts on .*|terminated on.*|on +\d nodes|cpu time spent.*|:.* CPU.*WALL|DATE=.*|<(cpu|wall)>.*",
+    ),
+    "openfoam": Recipe(
+        "interFoam -parallel",
+        r"""cp -r "$WM_PROJECT_DIR"/../doc/openfoam-examples/examples/multiphase/interFoam/laminar/damBreak/damBreak/* .
+        gunzip -rq .
+        perl -pi -e 's/\((\d+) (\d+) 1\) simple/"(".3*$1." ".3*$2." 1) simple"/e' system/blockMeshDict
+        sed -i 's/^endTime .*/endTime 0.3;/' system/controlDict
+        (blockMesh && setFields && decomposePar) > /dev/null""",
+        uses_open_mpi=True,
+        timings=r"^(Exec|Date|Time|Host|PID|Case) +: .*|^Hosts +:\n\(\n[^\0]*?\n\)|^ExecutionTime = .*",
     ),
     "mrbayes": Recipe(
         "/usr/lib/mrbayes-mpi/mb-mpi tree.nex",
