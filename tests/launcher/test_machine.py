@@ -100,6 +100,17 @@ async def test_ranks_stay_on_their_workers_core_and_get_nothing_else_of_it(machi
     assert not [file for rank in seen for file in rank["files"] if str(machine.folder) in file or "cores" in file]
 
 
+async def test_on_a_full_machine_a_workers_threads_stay_on_its_own_core(machine):
+    await machine.boot(2, cpus=(cpus := sorted(os.sched_getaffinity(0))[-2:]))
+    job = machine.submit("busy", 2, None, {"blocks": 2})
+    await machine.advance(job, 3)
+
+    def cpus_of(task):
+        return sorted(os.sched_getaffinity(machine.task(task).pid))
+
+    await machine.until(lambda: sorted(map(cpus_of, job.workers)) == [cpus[:1], cpus[1:]])
+
+
 async def test_a_stall_names_its_block_and_iteration(machine):
     await machine.boot(2)
     job = machine.submit("hang", 2, None, {"kind": "hang"}, target=f"{JOBS}:Mishap", blocks=4, stall_s=8.0)

@@ -1,7 +1,6 @@
 """How often a worker looks for its ranks' own sleeps."""
 
 import asyncio
-import random
 from types import SimpleNamespace
 
 import pytest
@@ -21,8 +20,9 @@ def sample_for(monkeypatch, seconds, is_asleep):
         run.counted.append(interval_s * is_asleep(run.now))
         return is_asleep(run.now)
 
-    monkeypatch.setattr(asyncio, "get_running_loop", lambda: SimpleNamespace(call_later=call_later))
-    monkeypatch.setattr(metering, "random", random.Random(0))
+    monkeypatch.setattr(
+        asyncio, "get_running_loop", lambda: SimpleNamespace(call_later=call_later, time=lambda: run.now)
+    )
     monkeypatch.setattr(metering.OwnTime, "sample", sample)
     meter = metering.Meter(residents := {}, None)
     ports = SimpleNamespace(fabric=SimpleNamespace(counters=Counters))

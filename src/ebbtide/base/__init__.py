@@ -2,6 +2,7 @@
 
 diskspace, linux      full disks; Linux's calls for processes; `mounts` knows network file systems
 control_groups        dividing processor time among jobs
+beat                  the moments at which a machine's workers do their periodic work
 memory                large buffers, with their pages ready
 job_ids               what tells two jobs with one id apart
 history               the record that each process keeps for the audit

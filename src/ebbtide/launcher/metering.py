@@ -5,7 +5,6 @@ is counted once.
 """
 
 import asyncio
-import random
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -14,6 +13,7 @@ from time import clock_getres, perf_counter
 from typing import NamedTuple
 
 from ebbtide.base import linux
+from ebbtide.base.beat import until_random_beat
 from ebbtide.fabric.events import Counters
 from ebbtide.fabric.formats import RING_BYTES
 from ebbtide.fabric.waiting_threads import is_stuck
@@ -30,6 +30,7 @@ READ_MEMORY_EVERY_S = 1.0
 SAMPLE_EVERY_S = 0.1  # on average: a fixed interval could fall in step with the job
 # Samples thin out while they find no rank asleep. See journal/worker-cpu.md.
 LONGEST_SAMPLE_GAP_S, MISSED_SHARE = 1.0, 0.01
+PROBES_IN_A_ROW, PROBE_TURN_S = 8, 0.001  # workers sample together, but a probe must find the other cores at work
 POLLING_SHARE = 0.5  # a rank that spends this much of its processor time in fruitless polls is not computing
 ONE_TURN_S = 0.001  # the last turn of a loop of polls and sleeps is counted as a poll only at the next
 TICK_S = clock_getres(6)  # of CLOCK_MONOTONIC_COARSE. Another process's processor clock lags by up to this as it runs
@@ -194,7 +195,8 @@ class Meter:
         if any(resident.is_computing for resident in residents):
             self._probe.sample()
         self._awake_s += (gap_s := sample_gap_s(self._awake_s))
-        asyncio.get_running_loop().call_later(gap_s * random.uniform(0.5, 1.5), self._sample)
+        loop, turn_s = asyncio.get_running_loop(), min(self._residents, default=0) % PROBES_IN_A_ROW * PROBE_TURN_S
+        loop.call_later(until_random_beat(loop.time() - turn_s, gap_s), self._sample)
 
     def _within_spans_s(self, work_s: float, use: CoreUse) -> float:
         """Leaves out what was borrowed, and what was done in the last round's spans but not yet on the clocks then.
