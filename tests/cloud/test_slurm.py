@@ -16,6 +16,7 @@ import pytest
 from ebbtide.base.tomlfile import ConfigError, from_table
 from ebbtide.cloud.provider import CloudError, NoCapacityError, RejectedError, ThrottledError
 from ebbtide.cloud.slurm import guest, provider
+from ebbtide.cloud.slurm.allocations import Allocation
 from ebbtide.cloud.slurm.commands import OF_A_LAUNCHER
 from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.provider import SlurmProvider
@@ -291,3 +292,20 @@ async def test_a_node_that_has_failed_a_job_is_left_out_unless_the_request_would
         await ours.terminate([failed])
         await until(lambda: not slurm.queue(), 90)
         assert (node, (await node_of("t-2", [failed]))[1], (await node_of("t-3", [failed]))[1]) == ("n0", "n2", "n0")
+
+
+@pytest.mark.parametrize(
+    ("state", "said"),
+    [
+        ("PENDING", "(not yet considered)"),
+        ("CONFIGURING", "powers up or prepares n0"),
+        ("REQUEUE_HOLD", "(REQUEUE_HOLD)"),
+        ("NODE_FAIL", "before its script ran"),
+        ("FAILED", "may not see"),
+    ],
+)
+def test_a_request_that_has_not_run_is_explained_by_its_state(tmp_path, state, said):
+    one = Allocation("t", "1", state, 0, 0, 0, "n0", "None", str(tmp_path))
+    assert said in (
+        provider._instance(one, set()).queued or SlurmProvider(SlurmSpec(folder=str(tmp_path)), "d")._why_ended(one)
+    )

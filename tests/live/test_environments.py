@@ -1,4 +1,4 @@
-"""`--environment`: software that the hosts lack. Each test takes the original away before any rank could use it."""
+"""`--environment`: software that the hosts lack. A rank must never need, or get, the files of the original."""
 
 import contextlib
 import hashlib
@@ -58,6 +58,7 @@ def uploads(monkeypatch):
     return made
 
 
+@pytest.mark.long
 @pytest.mark.parametrize("denied", [{}, DOCKER], ids=["namespaces", "plain"])
 def test_a_program_moves_rolls_back_and_resumes_on_hosts_that_lack_it(start_cluster, tmp_path, case, denied):
     software, plain, pace = make_environment(tmp_path / "software/envs/solver"), tmp_path / "plain", tmp_path / "pace"
@@ -148,6 +149,19 @@ def test_a_job_runs_what_was_shipped_though_the_host_has_other_files_at_that_pat
     assert printed(client, client.send(submission).id) == "7\n"
 
 
+def test_one_that_the_store_has_lost_is_named_and_uploaded_again(cluster, client, tmp_path, case, uploads):
+    software = make_environment(tmp_path / "software")
+    client.set_pool(max_machines=0)
+    first = client.run(["look-up"], 1, environment=software).id
+    for file in cluster.directory.glob("checkpoints/environments/*/*/*.*"):
+        if not file.name.endswith((".open", ".index", ".copy")):
+            file.write_bytes(bytes(file.stat().st_size))
+    client.set_pool(max_machines=2)
+    assert "environment is lost" in client.wait(first, PATIENCE_S).error
+    assert (printed(client, client.run(["look-up"], 1, environment=software).id), len(uploads)) == ("7\n", 2)
+    assert printed(client, client.resume(first).id) == "7\n"  # on the machine that has just failed to fetch it
+
+
 def test_a_job_cannot_change_it_and_a_user_gets_only_what_they_have_uploaded(cluster, client, tmp_path, case, uploads):
     software = make_environment(case / "env")
     job = client.run(["sh", "-c", "env/bin/look-up; echo 1 > env/share/table"], 1, environment="env")
@@ -167,6 +181,7 @@ def test_a_job_cannot_change_it_and_a_user_gets_only_what_they_have_uploaded(clu
         assert printed(other, other.send(submission).id) == "7\n"
 
 
+@pytest.mark.long
 def test_a_python_job_and_a_script_run_in_a_virtual_environment_of_their_project(cluster, client, case):
     venv.create(case / ".venv", symlinks=True)
     [packages] = case.glob(".venv/lib/*/site-packages")

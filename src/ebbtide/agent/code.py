@@ -47,10 +47,13 @@ def fetch(launch: LaunchSpec, network: Network, folder: Path, software: str | No
         warned = True
 
     store = RetryingStore(launch.blobs, network, on_trouble)
-    if software:
+    if not folder.is_dir():
+        _fetch_files(store, launch, on_trouble, folder)
+    if software:  # last, since the agent has then heard of a call to the store, and waits for a long fetch
         environments.fetch(store, Path(software))
-    if folder.is_dir():
-        return
+
+
+def _fetch_files(store: RetryingStore, launch: LaunchSpec, on_trouble: Callable[[Trouble], None], folder: Path) -> None:
     code, staging = _download(store, launch, on_trouble), Path(tempfile.mkdtemp(dir=folder.parent))
     try:
         _unpack(code, staging, launch)

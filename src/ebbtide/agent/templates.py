@@ -95,17 +95,22 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
-        failure = None
-        if software := Path(settings.software) if settings.software else None:
-            environments.hold(software)
-        if software or not Path(settings.folder).is_dir():
+
+        def fetch(channel: socket.socket) -> Trouble | None:
             failure = _fetch_in_child(channel, settings, network)
             folder.fetched(*([environments.mark_in(software)] if software else []))
+            return failure
+
+        if software := Path(settings.software) if settings.software else None:
+            environments.hold(software)
+        failure = fetch(channel) if software or not Path(settings.folder).is_dir() else None
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
             supervisor_pid = supervisor.fork_supervised(channel, request.folder)
             lifeline.start_group(settings.lifeline)
             crashes.record_in(record)
+            if failure and Path(settings.folder).is_dir():  # only its environment was lost, and may be back by now
+                failure = fetch(channel)
             _run_task(channel, supervisor_pid, request, settings, folder, network, failure, entry)
 
 
