@@ -13,6 +13,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ebbtide.autoscale.registry import DEFAULT_POLICY, make_policy
+from ebbtide.cloud.spec import Offer
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.world import Trace, World
 from ebbtide.lab.workload.format import Cloud, Hot, Job, Noise, Workload
@@ -42,6 +43,7 @@ class Setting:
     policy: str = DEFAULT_POLICY
     charges: Charges = CHARGES
     trace: Trace | None = None
+    offers: tuple[Offer, ...] = (Offer(),)
 
 
 @dataclass
@@ -77,7 +79,7 @@ class Fleet:
         self.jobs, self.cores = jobs, setting.cores or (8 if setting.jobs <= 12 else 16)
         quota = 2 * math.ceil(sum(job.workers for job in jobs) / self.cores)
         workload = Workload("scenario", setting.seed, Cloud(self.cores, (30, 90), [(0, quota)]), jobs)
-        pool, policy = PoolSettings(self.cores, quota, 90), make_policy(setting.policy)
+        pool, policy = PoolSettings(self.cores, quota, 90, choices=setting.offers), make_policy(setting.policy)
         self.world, self._began_s = World(workload, pool, policy, setting.charges, setting.trace), time.process_time()
 
     def run(self, until_s: float) -> None:
@@ -137,14 +139,14 @@ def _step(before: float, after: float) -> Callable[[random.Random], Shape]:
     return lambda draw: lambda at_s: before if at_s < SETTLING_S else after
 
 
-def _swings(draw: random.Random) -> Shape:
+def swings(draw: random.Random) -> Shape:
     height, period_s, phase = draw.uniform(0.3, 0.7), draw.uniform(360, 1800), draw.random()
     return lambda at_s: 1 + height * math.sin(2 * math.pi * (at_s / period_s + phase))
 
 
 def swinging(setting: Setting, length_s: float) -> Outcome:
     """Jobs whose loads swing, from submission to the end. Bills are over perfectly packed `mpiexec`."""
-    fleet = Fleet(setting, make_jobs(setting, length_s, _swings, Noise(0.05, 0.5, 0.08)))
+    fleet = Fleet(setting, make_jobs(setting, length_s, swings, Noise(0.05, 0.5, 0.08)))
     fleet.run(4 * length_s)
     world = fleet.world
     packed_s = sum(job.workers * world.outcomes[job.name].details.get("fixed_s", math.inf) for job in fleet.jobs)

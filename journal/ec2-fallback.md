@@ -1,5 +1,7 @@
 # Falling back on other zones, types and markets
 
+The order of the choices, and the rules for on-demand, [have since changed](spot-pools.md).
+
 Nothing here has run on AWS. The mock's tokens and refusals are our reading of the API.
 
 ## The problem

@@ -22,6 +22,7 @@ from ebbtide.cloud.slurm.folder import SharedFolder
 from ebbtide.cloud.slurm.guest import EndWatch
 from ebbtide.cloud.slurm.provider import SlurmProvider
 from ebbtide.cloud.slurm.spec import SlurmSpec
+from ebbtide.cloud.spec import Offer
 from ebbtide.store.blobs import MARKS
 from tests.scheduler.rig import SLOTS, Pool
 from tests.scheduler.test_queue import Queue
@@ -101,7 +102,7 @@ def test_a_frozen_slurm_machine_ends_within_two_minutes_however_old_the_listing(
 
 
 def test_the_next_choice_is_tried_when_the_cloud_grants_machines_and_then_ends_them():
-    pool = Pool(choices=2)
+    pool = Pool(choices=(Offer(type="a"), Offer(type="b")))
     queue = Queue(pool)
     pool.submit("job", SLOTS)
     pool.run(3)

@@ -57,7 +57,7 @@ def test_a_cluster_goes_through_types_markets_and_zones_and_a_lost_answer_buys_n
     cluster = start_cluster(speed=4, cloud={"boot_s": [600, 600]})
     controller = cluster.services("controller")[0]
     settings = msgspec.json.decode((path := controller.folder / SETTINGS).read_bytes())
-    path.write_bytes(msgspec.json.encode(settings | {"provider": spec, "pool": settings["pool"] | {"choices": 8}}))
+    path.write_bytes(msgspec.json.encode(settings | {"provider": spec}))
     controller.restart()
     with cluster.client() as client:
         job = client.submit("ebbtide.examples.heat:Heat", workers=2)
@@ -68,7 +68,7 @@ def test_a_cluster_goes_through_types_markets_and_zones_and_a_lost_answer_buys_n
         (machine,) = machines(ec2)
         assert (machine["InstanceType"], machine["Placement"]["AvailabilityZone"]) == (TYPES[1], f"{REGION}b")
         asked = dict.fromkeys(offer(call) for call in ec2.calls if call.get("Action") == "RunInstances")
-        assert list(asked) == [(net, spot, kind) for net in spec.subnet for spot in (True, False) for kind in TYPES]
+        assert list(asked) == [(net, spot, kind) for spot in (True, False) for net in spec.subnet for kind in TYPES]
         client.cancel(job.id)
 
 

@@ -104,7 +104,12 @@ def test_an_owners_bill_outlasts_archiving_deletion_and_the_leader(world: World)
     archived = list(Catalogue(world.blobs).spending(world.core.archiver.view(), 0))
     statement = world.core.accounts.statement(world.now, world.core.jobs.values())
     bill = statement.cost(0, math.inf, None, archived, by_owner=True)
-    minutes = {"alice": sum(spent[:2]), "bob": spent[2], "operator": spent[3], None: statement.billed - sum(spent)}
+    minutes = {
+        "alice": sum(spent[:2]),
+        "bob": spent[2],
+        "operator": spent[3],
+        None: statement.so_far.billed_before - sum(spent),
+    }
     assert {line.owner: line.money / 2 for line in bill.lines} == pytest.approx(minutes)
     assert statement.cost(0, math.inf, None, archived, only="bob").money == pytest.approx(2 * spent[2], abs=1e-5)
 

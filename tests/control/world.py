@@ -1,7 +1,7 @@
 """Drives the controller's core in virtual time, and checks on every batch that nothing leaves before it is recorded."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager
 from itertools import count
 
@@ -9,7 +9,8 @@ import msgspec
 
 from ebbtide.autoscale.policy import LEAST_SHARE
 from ebbtide.base.job_ids import plain_id
-from ebbtide.cloud.provider import CloudError
+from ebbtide.cloud.provider import CloudError, choice_of
+from ebbtide.cloud.spec import Offer, SimulatedSpec
 from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records, views
 from ebbtide.control.core.commands import Commands
@@ -35,10 +36,18 @@ BEGINNING = 1_800_003_000.0
 
 
 class World:
-    def __init__(self, max_machines: int = 20, own_hosts: bool = False, **tuning: float) -> None:
+    def __init__(
+        self, max_machines: int = 20, own_hosts: bool = False, offers: Sequence[Offer] = (), **tuning: float
+    ) -> None:
         pool = PoolSettings(SLOTS, max_machines, boot_s=BOOT_S + 1, own_hosts=own_hosts)
         patience = msgspec.convert(tuning, Tuning)
-        self.setup = Setup(lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, patience)
+        self.setup = Setup(
+            lambda name: Identity(name, "", "", "", ""),
+            DirectorySpec("/nowhere"),
+            pool,
+            patience,
+            cloud=SimulatedSpec("", "", sold=list(offers)),
+        )
         self.now = BEGINNING
         self.store: dict[str, bytes] = {}
         self.cloud = StandInCloud()
@@ -73,7 +82,8 @@ class World:
         self._uncommitted: Batch | None = None
 
     def slots_of(self, machine: str) -> int:
-        return SLOTS
+        offers, instance = self.setup.cloud.offers, self.cloud.live.get(machine)
+        return (instance and offers[choice_of(instance.token) % len(offers)].slots) or SLOTS
 
     def key(self) -> str:
         return f"key-{next(self._keys)}"

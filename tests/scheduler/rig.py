@@ -110,7 +110,7 @@ class Pool:
     ) -> None:
         self.now, self.slots = 0.0, slots
         self.settings = PoolSettings(slots, quota, boot_s[1], **settings)
-        self.cloud = VirtualCloud(Cloud(slots, boot_s, capacity or [(0, quota)]), seed)
+        self.cloud = VirtualCloud(Cloud(slots, boot_s, capacity or [(0, quota)]), seed, self.settings.choices)
         self.inventory = self.cloud.inventory
         self.records: dict[str, bytes] = {}
         self.jobs: dict[str, Job] = {}
@@ -125,7 +125,8 @@ class Pool:
         self.restart()
 
     def slots_of(self, machine: str) -> int:
-        return self.slots
+        known = self.inventory.machines.get(machine)
+        return (known and known.offer.slots) or self.slots
 
     def set_quota(self, quota: int) -> None:
         self.settings = msgspec.structs.replace(self.settings, quota=quota)

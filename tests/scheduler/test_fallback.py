@@ -5,14 +5,15 @@ import random
 import pytest
 
 from ebbtide.cloud.provider import CloudError, NoCapacityError, NoneLeftError, choice_of
-from ebbtide.scheduler.ledger_pacing import FALLBACK_S
+from ebbtide.cloud.spec import Offer
+from ebbtide.scheduler.ledger_choice import FALLBACK_S
 from ebbtide.scheduler.plan import Cause
 from tests.scheduler.rig import SLOTS, Pool
 
 
 class Choosy(Pool):
     def __init__(self, out, error=NoneLeftError):
-        super().__init__(choices=4)
+        super().__init__(choices=tuple(Offer(type=name) for name in "abcd"))
         self.out, self.error, self.answer = out, error, self._answer
         self.asked, self.loses = [], lambda: False
 

@@ -269,7 +269,7 @@ def test_the_bill_matches_the_clouds_own_across_restarts_and_records_stay_few() 
     assert 30 < pool.ledger.boot_s <= 91
 
 
-@pytest.mark.parametrize(("value", "complaint"), [(b'{"version": 4}', "has version 4"), (b'{"vers', "is damaged")])
+@pytest.mark.parametrize(("value", "complaint"), [(b'{"version": 5}', "has version 5"), (b'{"vers', "is damaged")])
 def test_a_record_that_cannot_be_read_is_named(value: bytes, complaint: str) -> None:
     with pytest.raises(ValueError, match=f"record pool/totals {complaint}"):
         Ledger(PoolSettings(8, 10), 0, "s", {TOTALS: value})

@@ -26,9 +26,10 @@ def main():
     parser.add_argument("--copying", action="store_true", help="have all jobs make fast copies, and damage those")
     parser.add_argument("--slow-store", action="store_true", help="have uploads take seconds, so that moves meet them")
     parser.add_argument("--coded", action="store_true", help="as --copying, with a job wide enough for coded copies")
+    parser.add_argument("--spot", action="store_true", help="buy spot machines, which waves take back")
     options = parser.parse_args()
     kind = {"chatty": options.chatty, "sharing": options.sharing, "copying": options.copying}
-    kind |= {"slow_store": options.slow_store, "coded": options.coded}
+    kind |= {"slow_store": options.slow_store, "coded": options.coded, "spot": options.spot}
     if options.story:
         outcome = play(options.first, story=True, **kind)
         print(*outcome.story, outcome if outcome.failure else f"passed; fingerprint {outcome.fingerprint}", sep="\n")

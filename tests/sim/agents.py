@@ -77,6 +77,7 @@ class Agent(Process):
         super().__init__(world.kernel, id)
         self.world, self.token = world, token
         self.incarnation = f"run-{next(world.numbers)}"
+        self.is_warned = False
         self.core = machine.TaskManager(self.incarnation, world.slots, Timeouts(), self.kernel.now, age_s)
         self.speed = self.kernel.random.choice((SLOWEST_SPEED, 0.5, 0.5, 0.5))
         self.uplink = None
@@ -160,7 +161,7 @@ class Agent(Process):
             self._serial += 1
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
             facts = core.tasks(), core.launch_specs(), core.ends_at is not None
-            totals = {"core_s": self._core_s, "idle_s": self._idle_s}
+            totals = {"core_s": self._core_s, "idle_s": self._idle_s, "is_warned": self.is_warned}
             self.uplink.send(MachineReport(*who, *facts, **totals, keepers=dict(self._keeper_ports)))
 
     def _obey(self, orders):

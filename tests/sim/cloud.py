@@ -17,7 +17,7 @@ class Cloud(Process):
     def __init__(self, world, boot_s):
         super().__init__(world.kernel, "cloud")
         self.world, self._speed = world, world.setup.speed
-        self.inventory = Inventory(boot_s, [], world.seed)
+        self.inventory = Inventory(boot_s, [], world.seed, offers=world.setup.cloud.offers)
         self.account = self.inventory.accounts[DEPLOYMENT]
         self.agents = {}
         self.delay_s = 0.0  # of each call on its way here, at most

@@ -5,13 +5,14 @@ from collections import Counter
 
 from ebbtide.protocol.api import ENDED
 from tests.sim.agents import ROOM_BYTES
-from tests.sim.cloud import Reaper
+from tests.sim.cloud import DEPLOYMENT, Reaper
 from tests.sim.controllers import ControllerProcess
 from tests.sim.copies import DAMAGES, damage, snapshot_of
 from tests.sim.model_ranks import SLOWEST_SPEED
 
 SERVICES = ("records", "cloud", "store", "client")
 LONG_SHARE = 0.015
+RECLAIMED = "a spot machine is reclaimed"
 KINDS = {}  # each with its weight in a storm
 COPY_KINDS = ("damage_copy", "damage_copy", "lose_every_copy", "fill_room", "revert_keepers")  # only if jobs copy
 
@@ -124,6 +125,25 @@ class Faults:
         agent.core.preempted(self.kernel.now, notice_s / self.world.setup.speed)
         self.world.tell(self, "preempted", {"machine": agent.host})
         self.kernel.after(notice_s / self.world.setup.speed, self.crash_machine, agent.host)
+
+    def reclaim(self, wave):
+        """One wave of the spot market. Returns the machines that it strikes."""
+        cloud = self.world.cloud
+
+        def give_notice(id):
+            if id in cloud.agents and cloud.agents[id].alive:
+                self.preempt(id, wave.notice_s)
+            elif id in cloud.running_machines():
+                self.crash_machine(id)
+
+        struck = [machine.id for machine in cloud.inventory.reclaim(cloud.now, DEPLOYMENT, wave)]
+        for id in struck:
+            self.world.marks[RECLAIMED] += 1
+            if id in cloud.agents:
+                cloud.agents[id].is_warned = wave.warning_s > 0
+            self.kernel.after(wave.warning_s / self.world.setup.speed, give_notice, id)
+        self.healed_at = max(self.healed_at, self.kernel.now + wave.dry_s / self.world.setup.speed * bool(struck))
+        return struck
 
     @fault(2)
     def slow_machine(self):

@@ -6,6 +6,7 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
+from ebbtide.cloud.spec import Offer, Wave
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import Send, StorePart
 from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES
@@ -20,6 +21,7 @@ POLICIES = ("fixed", "fixed", "balanced", "adaptive", "adaptive", "static", "hpa
 SHARING_POLICIES = ("fickle", "fickle", "fickle", "fixed")
 MODELS = ("python", "python", "state only", "program", "program")
 PASSED_ON = "an upload is passed on"
+OFFERS = (*(Offer(type=name, spot=True, price=0.35) for name in "ab"), Offer(type="a", price=1))
 REQUESTS = {"scale": 10, "drain": 4, "suspend": 2, "unpin": 1, "cancel": 0.5}
 
 
@@ -35,6 +37,7 @@ class Outcome:
     copying: bool
     slow_store: bool
     coded: bool
+    spot: bool
 
     @property
     def fingerprint(self):
@@ -43,10 +46,11 @@ class Outcome:
     def __str__(self):
         command = f"python -m tests.sim {self.seed} --story" + " --chatty" * self.chatty + " --sharing" * self.sharing
         command += " --copying" * self.copying + " --slow-store" * self.slow_store + " --coded" * self.coded
+        command += " --spot" * self.spot
         return f"seed {self.seed}: {self.failure}\nto see it again: {command}"
 
 
-def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_store=False, coded=False):
+def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_store=False, coded=False, spot=False):
     """Seeds take the aims in turn, so any `len(AIMS)` running seeds try every party at every step."""
     draw = random.Random(f"storm {seed}")
     models, (step, party) = draw.sample(MODELS, 3), AIMS[seed % len(AIMS)]
@@ -54,7 +58,8 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_sto
     sizes = draw.randint(2, 4), draw.randint(4, 7), draw.randint(1, 3)
     if coded:  # a job must span at least four machines
         copying, sizes = True, (1, sizes[1] + 8, sizes[2])
-    world = World(seed, speed, *sizes, chatty, models, STEP_S, **({"save_every_s": SAVE_OFTEN_S} if copying else {}))
+    tuning = {"save_every_s": SAVE_OFTEN_S} if copying else {}
+    world = World(seed, speed, *sizes, chatty, models, STEP_S, OFFERS if spot else (), **tuning)
     in_waves, large_parts = "wave" in step or draw.random() < 0.25, "a part" in step or draw.random() < 0.4
     fierce = draw.random() < 0.12
     failure = None
@@ -70,6 +75,8 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_sto
             _threaten_copies(world, draw, coded)
         if slow_store:
             _slow_the_store(world)
+        if spot:
+            _send_waves(world)
         try:
             world.finish()
         except Violation as violation:
@@ -77,7 +84,7 @@ def play(seed, story=False, chatty=False, sharing=False, copying=False, slow_sto
         except Exception as error:
             failure = f"{error!r}\n{traceback.format_exc(limit=-4)}"
     lines = list(world.lines()) if story else []
-    kind = chatty, sharing, copying, slow_store, coded
+    kind = chatty, sharing, copying, slow_store, coded, spot
     return Outcome(seed, failure, +world.marks, world.kernel.now - BEGINNING, lines, *kind)
 
 
@@ -145,6 +152,15 @@ def _threaten_copies(world, draw, coded):
     world.aims.arm(*COPY_AIMS[world.seed % len(COPY_AIMS)], chance=0.5, crash=draw.random() < 0.7)
     for kind in draw.choices((*COPY_KINDS, "crash_machine", "restart_agent", "pause_machine"), k=draw.randint(1, 4)):
         world.kernel.after(BOOT_S[1] / world.setup.speed + draw.uniform(2, STORM_S), world.faults.strike, kind)
+
+
+def _send_waves(world):
+    """Some give warning and time to move, and some neither."""
+    draw = random.Random(f"waves {world.seed}")
+    for _ in range(draw.randint(1, 4)):
+        warning_s, notice_s, dry_s = draw.choice((0, 0, 20)), draw.choice((0, 5, 30, 120)), draw.choice((0, 30, 300))
+        wave = Wave(share=draw.choice((0.1, 0.5, 1)), warning_s=warning_s, notice_s=notice_s, dry_s=dry_s)
+        world.kernel.after(BOOT_S[1] / world.setup.speed + draw.uniform(0, STORM_S), world.faults.reclaim, wave)
 
 
 def _slow_the_store(world):

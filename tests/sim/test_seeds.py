@@ -12,7 +12,7 @@ import ebbtide
 from ebbtide.control.core import keepers
 from tests.sim import copies
 from tests.sim.aims import AIMS, COPY_AIMS, CROSSING, CROSSING_PARTIES, STEPS, mark
-from tests.sim.faults import COPY_KINDS, KINDS
+from tests.sim.faults import COPY_KINDS, KINDS, RECLAIMED
 from tests.sim.owners import STORIES
 from tests.sim.ring import Ring
 from tests.sim.storm import PASSED_ON, play
@@ -93,6 +93,11 @@ def test_jobs_whose_copies_are_coded_on_other_jobs_machines_survive_the_same_fau
 @pytest.mark.parametrize("copying", [False, True])
 def test_uploads_are_passed_on_amid_faults(copying):
     assert sum(marks_of(seed, copying=copying, slow_store=True)[PASSED_ON] for seed in range(10))
+
+
+@pytest.mark.parametrize("copying", [False, True])
+def test_waves_take_spot_machines_amid_faults(copying):
+    assert sum(marks_of(seed, copying=copying, spot=True)[RECLAIMED] for seed in range(12)) >= 12
 
 
 @pytest.mark.parametrize("seed", FOUND_BUGS)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 from unittest.mock import patch
 
 from ebbtide.autoscale.registry import POLICIES
+from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.control.core import outbox
 from ebbtide.control.core.controller import Setup
 from ebbtide.control.settings import PoolSettings, Tuning
@@ -52,7 +53,17 @@ class InPlace(Executor):
 
 class World:
     def __init__(
-        self, seed, speed=4.0, slots=3, quota=6, controllers=2, chatty=False, models=("python",), step_s=0.05, **tuning
+        self,
+        seed,
+        speed=4.0,
+        slots=3,
+        quota=6,
+        controllers=2,
+        chatty=False,
+        models=("python",),
+        step_s=0.05,
+        offers=(),
+        **tuning,
     ):
         """Jobs are of the kinds in `models`, in turn: see `Ring`."""
         self.models, self.step_s = itertools.cycle(models), step_s
@@ -67,7 +78,12 @@ class World:
         pool = PoolSettings(slots, quota, boot_s=BOOT_S[1] + 2)
         tuning.setdefault("save_share", 0.008 * speed)  # model ranks' work is sped up too
         self.setup = Setup(
-            lambda name: Identity(name, "", "", "", ""), DirectorySpec("/nowhere"), pool, Tuning(**tuning), speed
+            lambda name: Identity(name, "", "", "", ""),
+            DirectorySpec("/nowhere"),
+            pool,
+            Tuning(**tuning),
+            speed,
+            cloud=SimulatedSpec("", "", sold=list(offers)),
         )
         self.ground = Ground(self.kernel)
         self.judge, self.faults, self.aims = Judge(self), Faults(self), Aims(self)

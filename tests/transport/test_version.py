@@ -20,7 +20,7 @@ SHAPES = {
     8: "5ff1d7a426457219",
     9: "bb5800a5c0a1e3ce",
     10: "141541b32a64eccf",
-    11: "fc2f488c82becccc",
+    11: "072cb35beff0a5f0",
 }
 
 

@@ -4,6 +4,7 @@ import csv
 import re
 import sys
 import time
+from collections.abc import Sequence
 from datetime import UTC, datetime
 from itertools import compress, groupby
 from typing import Any
@@ -42,7 +43,7 @@ def machines(client: Client, as_json: bool) -> None:
                 None if machine.busy is None else f"{machine.busy:.0%}",
                 output.age(machine.launched_at),
                 ",".join(f"{job}({workers})" for job, workers in machine.jobs.items()) or None,
-                machine.reason,
+                f"{machine.offer}; {machine.reason}" if machine.offer else machine.reason,
             ]
             for machine in held
         ),
@@ -164,7 +165,8 @@ def cost(
     """Show machine-minutes by job, owner or period. They add up to the cloud's bill.
 
     Beside each is an estimate of the same work at fixed size, and the saving against that. A plain user sees only
-    their own jobs. `ebbtide price` adds a column of money.
+    their own jobs. The offers' prices, or else `ebbtide price`, add a column of money. Below come the parts of the
+    spare time, and the bill by market and type.
     """
     if as_csv and as_json:
         raise click.UsageError("give --csv or --json, not both")
@@ -178,7 +180,7 @@ def cost(
         )
     if as_json:
         return output.print_json(bill)
-    left_out = {"period": not period_s, "job": "owner" in by, "name": "owner" in by, "money": bill.price is None}
+    left_out = {"period": not period_s, "job": "owner" in by, "name": "owner" in by, "money": bill.money is None}
     (_print_csv if as_csv else _print_bill)(bill, {column for column, is_out in left_out.items() if is_out})
 
 
@@ -223,6 +225,21 @@ def _print_bill(bill: api.Cost, left_out: set[str]) -> None:
     }
     is_shown = [column not in left_out for column in heads]
     output.print_table(list(compress(heads.values(), is_shown)), (list(compress(row, is_shown)) for row in table))
+    _print_parts(heads, is_shown[-1], "(SPARE)", [(part.name, part) for part in bill.spare])
+    if any(one.type or one.market == "spot" for one in bill.markets):
+        named = [(f"{one.market} {one.type}".strip() or "(not recorded)", one) for one in bill.markets]
+        _print_parts(heads, is_shown[-1], "MARKET AND TYPE", named)
+
+
+def _print_parts(
+    heads: dict[str, str], has_money: bool, head: str, parts: Sequence[tuple[str, api.SparePart | api.MarketCost]]
+) -> None:
+    if any(part.machine_minutes for _, part in parts):
+        click.echo()
+        rows = ([name, f"{part.machine_minutes:.2f}", f"{part.money or 0:.2f}"] for name, part in parts)
+        output.print_table(
+            [head, heads["minutes"], heads["money"]][: 2 + has_money], (r[: 2 + has_money] for r in rows)
+        )
 
 
 def _compared(lines: list[api.CostLine]) -> list[str | None]:

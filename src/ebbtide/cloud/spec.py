@@ -10,15 +10,16 @@ MOST_CHOICES = 32  # each takes a second to try, and a shortage is forgotten unl
 
 _USUAL_SLOTS = 16
 _TYPE = re.compile(r"([a-z]+)(\d+)([agi]?)[a-z-]*\.([\w-]+)")  # family, generation, maker (Intel, if none) and size
+_Seconds = Annotated[float, Meta(ge=0, le=1e9)]
 _Several = Annotated[list[str], Meta(min_length=1)]
 
 
 class Offer(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """One way to ask for machines: a type, in one zone and market. EC2 calls it a capacity pool."""
 
-    type: str = ""  # this and the zone are the provider's own words, or empty where there is no choice
-    zone: str = ""
-    spot: bool = False
+    type: str = ""  # the provider's name for the kind of machine
+    zone: str = ""  # where the machines are
+    spot: bool = False  # whether the cloud may take them back
     slots: Annotated[int, Meta(ge=0, le=1024)] = 0  # 0 stands for the pool's `slots_per_machine`
     price: Annotated[float, Meta(ge=0, le=1e9)] = 0.0  # of a machine for an hour; 0 if it is not known
     processor: str = ""  # offers that differ in this are taken to compute differently
@@ -31,6 +32,16 @@ class Offer(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknow
         return " ".join(filter(None, [self.market, self.type, self.zone and f"in {self.zone}"]))
 
 
+class Wave(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The simulated cloud takes back spot machines, and all of one offer before any of the next."""
+
+    share: Annotated[float, Meta(gt=0, le=1)] = 0.1  # of the spot machines that are up, rounded upwards
+    warning_s: _Seconds = 0.0  # from the early warning to the notice; with 0 there is no warning
+    notice_s: _Seconds = 120.0  # from the notice to the machine's end
+    dry_s: _Seconds = 300.0  # for how long the offers that it strikes have no machines
+    every_s: Annotated[float, Meta(ge=1, le=1e9)] = 600.0  # between waves; the first comes after half of this
+
+
 class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=True):
     """One provider's settings. Its class says what a cluster has to know of that kind of provider."""
 
@@ -38,7 +49,6 @@ class ProviderSpec(Struct, frozen=True, tag_field="kind", forbid_unknown_fields=
     title: ClassVar[str]  # as in "EC2 machines"
     frozen_s: ClassVar[float] = 100.0  # the reaper ends a machine that the provider reports as frozen for this long
     launches_per_s: ClassVar[float] = 2.0  # beyond a first few, needs that arise faster are merged into one launch
-    machines_meter: ClassVar[tuple[int, float] | None] = None  # if it limits machines too: a burst, then a second
     bills_by_second: ClassVar[bool] = False  # after a machine's first minute. Otherwise every started minute counts
     is_remote: ClassVar[bool] = False  # its machines never share a controller's loopback address or disk
     lists_late: ClassVar[bool] = True  # a new machine may be missing from its listings for a while
@@ -81,6 +91,11 @@ class SimulatedSpec(ProviderSpec, frozen=True, tag="simulated"):
     url: str  # "http://127.0.0.1:PORT", or "https://HOST:PORT"
     token: str
     ca_pem: str | None = None  # for HTTPS: the authority that issued the certificate of "cloud"
+    sold: list[Offer] = []
+
+    @property
+    def offers(self) -> list[Offer]:
+        return self.sold or super().offers
 
 
 class HostsSpec(ProviderSpec, frozen=True, tag="hosts"):

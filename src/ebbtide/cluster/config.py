@@ -15,7 +15,7 @@ from ebbtide.base.tomlfile import ConfigError, absolute_folder, absolute_path, r
 from ebbtide.client.access import DEFAULT_DIRECTORY
 from ebbtide.cloud.registry import KINDS, RegisteredSpec
 from ebbtide.cloud.slurm.spec import SlurmSpec
-from ebbtide.cloud.spec import Ec2Spec, SimulatedSpec
+from ebbtide.cloud.spec import MOST_CHOICES, Ec2Spec, Offer, SimulatedSpec, Wave
 from ebbtide.control.settings import Tuning
 from ebbtide.store.blobs import check_endpoint
 from ebbtide.store.servers.settings import MEMBERS, why_hosts_are_unfit
@@ -51,6 +51,8 @@ class CloudConfig(Struct, frozen=True):
     boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)  # the shortest and longest boot; a much slower machine is ended
     host: str = LOOPBACK  # where the reaper and the simulated cloud run
     capacity: list[tuple[Seconds, Count]] = []  # simulated only: unannounced steps of [second, machines]
+    offers: list[Offer] = []  # the types, zones and markets that the simulated cloud sells; by default, one
+    waves: Wave | None = None  # how the simulated cloud takes spot machines back; by default, never
     seed: int = 0  # simulated only: fixes the boot times
     local_machines: bool = True  # simulated only: whether machines also run on the cloud's own host
     machines_per_host: Annotated[int, Meta(ge=1)] = 1  # simulated only: machines on each other host
@@ -216,6 +218,7 @@ def check(config: ClusterConfig) -> None:
         raise ConfigError("controllers on several hosts cannot share SQLite; set `replicated = true`")
     _check_hosts(config)
     _check_provider(config)
+    _check_offers(cloud)
     if stores.s3:
         _check_bucket(stores.s3)
     if stores.etcd:
@@ -274,6 +277,20 @@ def _check_provider(config: ClusterConfig) -> None:
         )
     if cloud.slurm and config.spread and not (config.replicated or config.stores.s3 or config.stores.checkpoints):
         raise ConfigError("Slurm's nodes cannot see this host's disk; set `stores.checkpoints` to a shared folder")
+
+
+def _check_offers(cloud: CloudConfig) -> None:
+    offers = cloud.offers
+    if (offers or cloud.waves) and cloud.kind != "simulated":
+        raise ConfigError("`cloud.offers` and `cloud.waves` are only for the simulated cloud; remove them")
+    if len(offers) > MOST_CHOICES or len(set(map(str, offers))) < len(offers):
+        raise ConfigError(f"`cloud.offers` takes up to {MOST_CHOICES} offers, which differ in `type`, `zone` or `spot`")
+    if len({bool(offer.price) for offer in offers}) > 1:
+        raise ConfigError("give a `price` for each of `cloud.offers`, or for none")
+    if cloud.own_cores and any(offer.slots > cloud.slots_per_machine for offer in offers):
+        raise ConfigError("with `own_cores`, none of `cloud.offers` may have more `slots` than `slots_per_machine`")
+    if cloud.waves and not any(offer.spot for offer in offers):
+        raise ConfigError("`cloud.waves` strike only spot machines; add one of `cloud.offers` with `spot = true`")
 
 
 def _check_hosts(config: ClusterConfig) -> None:

@@ -199,7 +199,7 @@ class FolderWriter:
     def _simulated_cloud(self, authority: Authority) -> SimulatedSpec:
         config, cloud, port = self._config, self._config.cloud, self._deployment.ports[0]
         token = authority.secret_for("cloud-token")
-        spec = SimulatedSpec(_url(cloud.host, port), token, authority.ca_pem if config.spread else None)
+        spec = SimulatedSpec(_url(cloud.host, port), token, authority.ca_pem if config.spread else None, cloud.offers)
         starts_at_zero = cloud.capacity and cloud.capacity[0][0] == 0
         settings = simulated.Settings(
             directory=str(self._folder("cloud") / "data"),
@@ -210,6 +210,8 @@ class FolderWriter:
             slots_per_machine=cloud.slots_per_machine,
             boot_s=cloud.boot_s,
             capacity=cloud.capacity if starts_at_zero else [(0.0, cloud.quota), *cloud.capacity],
+            offers=cloud.offers,
+            waves=cloud.waves,
             speed=config.speed,
             seed=cloud.seed,
             local=cloud.local_machines,
@@ -246,7 +248,6 @@ class FolderWriter:
             admit_by_load=config.pool.admit_by_load,
             boot_s=max(config.cloud.longest_boot_s, AGENT_START_S * config.speed),
             launches_per_s=provider.launches_per_s,
-            choices=provider.choices,
             own_hosts=isinstance(provider, HostsSpec),
             quota=None if isinstance(provider, SimulatedSpec) else config.cloud.quota,
         )

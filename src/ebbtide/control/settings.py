@@ -77,7 +77,7 @@ class PoolSettings(Struct, frozen=True, forbid_unknown_fields=True):
     spare_machines: int = 0
     boot_s: float = 90.0  # the longest expected boot, in policy seconds, until boots have been measured
     launches_per_s: float = 2.0
-    choices: int = 1  # as in `ProviderSpec`
+    choices: int = 1  # unused, but earlier releases stored it
     own_hosts: bool = False  # machines are hosts that join, each with its own number of slots
     quota: int | None = None  # bounds the cap, whatever the API is told. The simulated cloud keeps its own
     admit_by_load: bool = False  # see `PoolConfig`

@@ -473,6 +473,7 @@ class MachineView(Struct, frozen=True):
     claimed: float = 0.0  # the cores that its workers need, with each job's `claim` divided evenly
     copies_bytes: int = 0  # the memory that jobs' fast copies take on it
     busy: float | None = None  # the measured share of its cores that was lately in use; whole cores always are
+    offer: str = ""  # its market, type and zone, where the cloud has several
 
 
 HostState = Literal["free", "held", "leaving", "left", "silent", "unfit"]
@@ -574,7 +575,24 @@ class CostLine(Struct, frozen=True):
     fixed_machine_minutes: float = 0.0
     is_too_short: bool = False  # the job is, for a verdict on its saving; or most of an owner's minutes are
     owner: str | None = None  # None for time that no job used
-    money: float | None = None  # if a price is set
+    money: float | None = None  # if a price is known
+
+
+class MarketCost(Struct, frozen=True):
+    """What the machines of one market and type cost."""
+
+    market: str  # "spot" or "on-demand"; empty for machines of a release that did not record it
+    type: str
+    machine_minutes: float
+    money: float | None = None  # if a price is known
+
+
+class SparePart(Struct, frozen=True):
+    """One part of the time that no job used."""
+
+    name: Literal["boots", "idle", "rounding"]
+    machine_minutes: float
+    money: float | None = None  # if a price is known
 
 
 class Cost(Struct, frozen=True):
@@ -585,6 +603,8 @@ class Cost(Struct, frozen=True):
     fixed_machine_minutes: float = 0.0
     price: Price | None = None
     money: float | None = None
+    markets: list[MarketCost] = []  # they add up to the bill too. This and the next are left out for a plain user
+    spare: list[SparePart] = []  # they add up to the lines of no job
 
 
 class FleetSample(Struct, frozen=True, kw_only=True):

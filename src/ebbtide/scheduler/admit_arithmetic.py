@@ -34,7 +34,9 @@ class Match:
     jobs: list[Demand]  # admitted, each with an arithmetic, and cut to the size that it can hope for
     waits: list[Wait]
     queue: Queue
+    tied: dict[str, Fingerprint]  # the jobs that have an arithmetic of their own
     mixed: bool = False
+    lacking: dict[Fingerprint, float] = field(default_factory=dict)  # slots
     missing: float = 0  # slots to launch, since the idle ones are of another arithmetic
     unobtainable: float = 0  # slots needed to evacuate draining machines that do not count towards launches
     idle: float = 0  # slots that no job can use, in whole machines
@@ -84,11 +86,12 @@ class Matching:
         queue, waits = admit(others, sizes.quota_slots, sizes)
         jobs = [demand.at_fixed_size() for demand in queue.admitted]
         kinds = {machine.arithmetic for machine in up.values()} | {d.arithmetic for d in jobs if d.arithmetic}
+        tied = {d.job: d.arithmetic for d in demands if d.arithmetic}
         if len(kinds) <= 1 and not self._searches and not unplaceable:
             only = next(iter(kinds), "")
             alike = [d if d.arithmetic == only else structs.replace(d, arithmetic=only) for d in jobs]
-            return Match(alike, waits, queue)
-        mixed = _MixedPass(now, ledger, sizes, arrived, self._searches, Match([], waits, queue, mixed=True))
+            return Match(alike, waits, queue, tied)
+        mixed = _MixedPass(now, ledger, sizes, arrived, self._searches, Match([], waits, queue, tied, mixed=True))
         fitted = mixed.run([*jobs, *unplaceable])
         # A job that is no longer unplaceable goes through admission in the next pass.
         mixed.match.jobs = [fitted[d.job] for d in jobs if d.job in fitted]
@@ -129,7 +132,8 @@ class _MixedPass:
         if self._pool_is_full():
             self._stop_seeking()
         match, slots, retried = self.match, self._sizes.smallest, self._sizes.slots_of_next(self._retry_machines)
-        match.missing = sum(-room for room in self._room.values() if room < 0) + retried
+        match.lacking = {kind: -room for kind, room in self._room.items() if room < 0}
+        match.missing = sum(match.lacking.values()) + retried
         # While a search goes on, its unlike machines stay, or the cloud might hand out the same hosts again.
         if not any(search.seeking and search.misses for search in self.searches.values()):
             match.idle = sum(room - room % slots for room in self._room.values() if room > 0)

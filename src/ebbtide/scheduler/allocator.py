@@ -5,7 +5,7 @@
  consolidate  which machines are to be emptied                                  consolidate
  place        where workers go, and which of them must move                     place, place_*
  level        which workers move from full machines to idle ones                level
- provision    which machines are released, and how many are launched            provision
+ provision    which machines are released, and how many are launched            provision, markets
 
 The steps read the machines from a `supply.Supply`, and record their changes in an `occupancy.Occupancy`. A pass does
 a bounded amount of work (`effort`), and leaves the rest to the next.
@@ -28,6 +28,7 @@ from ebbtide.scheduler.ledger import Ledger
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.level import Leveller
 from ebbtide.scheduler.machine_costs import MachineCosts, MachineTimes
+from ebbtide.scheduler.markets import to_replace
 from ebbtide.scheduler.occupancy import Cores, Occupancy
 from ebbtide.scheduler.place import Placement
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Grant, Plan, Stage, Wait
@@ -99,7 +100,8 @@ class Allocator:
         self._effort.begin_pass()
         yield
 
-        need = Need(supply, match, allowed, stuck, gathering, occupancy)
+        dear = to_replace(supply, match.jobs, lambda demand: self._handoffs.affordable(now, demand))
+        need = Need(supply, match, allowed, stuck, gathering, occupancy, dear)
         if self._provisioner.is_adding_for_blocked_jobs or only_recoveries:
             self._consolidator.cancel()
         else:

@@ -123,7 +123,7 @@ class Consolidator:
                 machine,
             )
             for machine, left in left_s.items()
-            if machine in chosen or left >= takes_s.get(machine, -math.inf)
+            if machine in chosen or ledger.settings.bills_by_second or left >= takes_s.get(machine, -math.inf)
         ]
         self.leaving = _can_be_emptied([machine for _, _, machine in sorted(ranked)], idle, supply, tenants, occupancy)
 

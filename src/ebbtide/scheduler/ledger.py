@@ -21,7 +21,9 @@ from ebbtide.cloud.provider import (
     choice_of,
     with_choice,
 )
-from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, Fallback, backing_off, next_trial_at
+from ebbtide.cloud.spec import Offer
+from ebbtide.scheduler.ledger_choice import Chooser, digest
+from ebbtide.scheduler.ledger_pacing import CallErrors, CallRate, Capacity, backing_off, next_trial_at
 from ebbtide.scheduler.ledger_records import (
     LAUNCHES,
     MACHINES,
@@ -34,6 +36,8 @@ from ebbtide.scheduler.ledger_records import (
     Note,
     Sighting,
     State,
+    Tallies,
+    Tally,
     Totals,
     decode,
 )
@@ -49,11 +53,13 @@ HOSTS_KEPT = 4096  # own hosts whose last bill is remembered beyond that, as far
 OVERDUE_S = 5.0  # past the longest boot, a replacement is asked for
 GIVE_UP_FACTOR = 1.25  # times the longest boot, after which a machine ends with the period that it has paid for
 MOST_OPEN_LAUNCHES = 8
+METERED_COUNT = 16  # a larger launch may be throttled for its number of machines, and is then halved
 FRESH_LAUNCH_S = 30.0  # a new leader repeats a launch this young at once, before it knows what jobs want
 HURRY_S = 10.0  # for this long, the successor of a short-lived leader releases what it does not need at once
 MERGE_S = 1.0  # needs that arise within this long of a launch call share the next one
 CLOSING_DOUBT_S = 90.0  # a closed ledger looks this long for a launch's machines, since nobody will end them later
 PURGED_AFTER_S = 600.0  # a cloud that does not know a machine this long after its launch has ended and forgotten it
+WARNED_REASON = "the cloud warns that it may soon be ended"
 COMING = (State.QUEUED, State.BOOTING)
 SERVING = (State.UP, State.DRAINING)
 
@@ -81,7 +87,7 @@ class Ledger:
 
         self._stem, self._tokens_made = stem, 0
         self._rate = CallRate(now)
-        self._fallback = Fallback()
+        self._optional: set[str] = set()  # launches whose refusal is no shortage
         self._by_token: Counter[str] = Counter()
         self._called_at: dict[str, float] = {}  # launches whose latest call is unanswered
         self._in_doubt: dict[str, float] = {}  # launches that may have been carried out, and when at the latest
@@ -106,6 +112,11 @@ class Ledger:
                 self.launches[launch.token], self._in_doubt[launch.token] = launch, now
             elif key == TOTALS:
                 self.totals = decode(key, value, Totals)
+        offers = [msgspec.structs.replace(o, slots=o.slots or settings.slots_per_machine) for o in settings.choices]
+        self.chooser = Chooser(offers, self.totals.arithmetics)
+        for machine in self.machines.values():
+            if machine.preempted or machine.reason == WARNED_REASON:
+                self.chooser.reclaimed(machine.since, machine.offer)
         # Leaders that keep crashing may all miss the end of a machine's paid period. So the successor of a short-lived
         # one releases the empty machines that it inherits at once.
         self._inherited = set(self.machines)
@@ -128,6 +139,15 @@ class Ledger:
     def unanswered(self) -> int:
         """Machines asked for and not yet named."""
         return sum(max(0, launch.count - self._by_token[token]) for token, launch in self.launches.items())
+
+    def slots_by_offer(self, states: Iterable[State]) -> Counter[Offer]:
+        """The slots of the machines in these states, and of those asked for and not yet named."""
+        slots: Counter[Offer] = Counter()
+        for token, launch in self.launches.items():
+            slots[self._offer(token)] += max(0, launch.count - self._by_token[token]) * self._offer(token).slots
+        for machine in (machine for state in states for machine in self.by_state[state].values()):
+            slots[machine.offer] += machine.slots
+        return +slots
 
     @property
     def held(self) -> int:
@@ -166,8 +186,8 @@ class Ledger:
 
     def paid_s(self, now: float, machine: Machine) -> float:
         """What is left of the period that the machine is billed for."""
-        period = self.settings.billing_s
-        return period - (now - machine.launched_at) % period
+        period, age_s = self.settings.billing_s, now - machine.launched_at
+        return max(period - age_s, 0.0) if self.settings.bills_by_second else period - age_s % period
 
     def is_due(self, now: float, machine: Machine, margin_s: float) -> bool:
         """Whether this is the time to release the machine, if it is not needed."""
@@ -179,6 +199,13 @@ class Ledger:
         periods = sum(self._periods(until.get(id, now), machine) for id, machine in self.machines.items())
         periods += self.totals.billed_periods
         return periods * self.settings.billing_s / 60
+
+    def tallies(self, now: float) -> Tallies:
+        """The bill by market and type, as far as that was kept."""
+        tallies = dict(self.totals.tallies)
+        for machine in self.machines.values():
+            self._add_tally(tallies, now, machine)
+        return tallies
 
     def empty(self, now: float) -> bool:
         """No machine is left, no launch is in doubt, and the cloud's listing agrees."""
@@ -221,6 +248,8 @@ class Ledger:
             self._take_notice(now, known)
         if known.arithmetic != arithmetic:
             known.arithmetic, self._dirty[MACHINES + machine] = arithmetic, known
+            if len(self.settings.choices) > 1:
+                self._change_totals().arithmetics[known.offer.type] = digest(arithmetic)
         known.slots = min(known.slots, slots)  # `were_up` had to guess
         self.reachable.add(machine)
         return True
@@ -230,6 +259,13 @@ class Ledger:
             machine.preempted, machine.since = True, now
             self._dirty[MACHINES + machine.id] = machine
             self._move(now, machine, State.DRAINING, "the cloud gave notice of preemption")
+            self.chooser.reclaimed(now, machine.offer)
+
+    def warned(self, now: float, machine: str) -> None:
+        """The cloud is likely to end this machine, so its jobs leave as soon as there is room for them."""
+        if known := self.by_state[State.UP].get(machine):
+            self._move(now, known, State.DRAINING, WARNED_REASON)
+            self.chooser.reclaimed(now, known.offer)
 
     def will_end(self, machine: str, at: float) -> None:
         """Says when a serving machine's notice runs out. A second notice may bring that forward."""
@@ -308,28 +344,33 @@ class Ledger:
         self.errors.record(now, "launch", None)
         for sighting in machines:
             self._record_sighting(now, sighting)
-        launch = self._forget_launch(token)
+        is_optional, launch = token in self._optional, self._forget_launch(token)
         if launch and len(machines) < launch.count:
-            self._refused(now, token, f"the cloud granted {len(machines)} of {launch.count} machines")
+            self._refused(now, token, is_optional, f"the cloud granted {len(machines)} of {launch.count} machines")
         elif launch:
             self.capacity.granted(self.held, launch.count)
-            self._fallback.granted()
+            self.chooser.granted(choice_of(token))
 
     def launch_failed(self, now: float, token: str, error: CloudError) -> None:
         if token not in self.launches:
             return
         self._called_at.pop(token, None)
-        self.errors.record(now, "launch", None if isinstance(error, NoCapacityError) else error)
+        count, is_optional = self.launches[token].count, token in self._optional
         if isinstance(error, NoCapacityError):
+            self.errors.record(now, "launch", None)
             self._rate.answered()
-            count = self.launches[token].count
             self._forget_launch(token)
             if not isinstance(error, NoneLeftError):
                 self.capacity.refused_whole(now, count)
             if count == 1 or isinstance(error, NoneLeftError):
-                self._refused(now, token, f"the cloud has no machines: {error}", str(error))
+                self._refused(now, token, is_optional, f"the cloud has no machines: {error}", str(error))
             return
-        self._rate.failed(now, error)
+        if isinstance(error, ThrottledError) and count > METERED_COUNT:
+            self.capacity.refused_whole(now, count)
+        is_rejected = isinstance(error, RejectedError) and token not in self._in_doubt
+        if not is_rejected or (self.chooser.refused(now, choice_of(token), is_rejection=True) and not is_optional):
+            self.errors.record(now, "launch", error)
+            self._rate.failed(now, error)
         self._note(now, None, "launch-failed", f"launch {token}: {error}")
         if not isinstance(error, ThrottledError | RejectedError):
             self._in_doubt[token] = now
@@ -370,7 +411,7 @@ class Ledger:
         for id, reason in reasons.items():
             if (machine := self.machines.get(id)) and machine.state in COMING:
                 self.explain_failed_boot(now, why := f"the cloud ended it: {reason}")
-                self._fallback.refused(now, choice_of(machine.token), self.settings.choices)
+                self.chooser.refused(now, choice_of(machine.token))
                 if not machine.overdue:
                     self._boot_failed(now, machine)
                 if not machine.started:  # it started and ended between two listings
@@ -413,15 +454,19 @@ class Ledger:
         for machine, reason in plan.release.items():
             self.lost(now, machine, reason)
         notes[earlier:] = [msgspec.structs.replace(note, is_planned=True) for note in notes[earlier:]]
+        for machine in sorted(plan.drain.keys() & self.by_state[State.UP].keys()):
+            self.drain(now, machine, plan.drain[machine])
         count = min(plan.launch, self.room(now)) if plan.launch else 0
         waiting = len(self.launches) > len(self._called_at) or len(self.launches) >= MOST_OPEN_LAUNCHES
         if count and not waiting and now >= self._merge_until and self._rate.ready(now, self.settings):
             self._tokens_made += 1
-            token = with_choice(f"{self._stem}-{self._tokens_made}", self._fallback.choice(now))
+            token = with_choice(f"{self._stem}-{self._tokens_made}", plan.choice)
             launch = Launch(token, count, now, plan.launch_reason)
             self._record_launch(launch)
-            self._merge_until = now + MERGE_S
-            self._note(now, None, "launch", f"asking for {count} machines: {plan.launch_reason}")
+            self._merge_until, self.chooser.wish = now + MERGE_S, plan.wish
+            self._optional.update([token] * plan.wish.is_optional)
+            which = f" ({self._offer(token)})" * (len(self.settings.choices) > 1)
+            self._note(now, None, "launch", f"asking for {count} machines{which}: {plan.launch_reason}")
 
     def step(self, now: float) -> Actions:
         """Returns the writes and cloud calls that are due, and clears them."""
@@ -499,7 +544,7 @@ class Ledger:
             totals.failures_in_a_row += 1
             totals.last_failure_at = now
             if backing_off(totals):  # machines of another zone or type may come up
-                self._fallback.refused(now, choice_of(machine.token), self.settings.choices)
+                self.chooser.refused(now, choice_of(machine.token))
         self._note(now, machine.id, "boot-failed", f"not up {now - machine.launched_at:.0f} s after its launch")
 
     def _follow_queue(self, now: float, machine: Machine, sighting: Sighting) -> None:
@@ -534,7 +579,7 @@ class Ledger:
         totals = self._change_totals()
         totals.failures_in_a_row, totals.last_boot_at, totals.last_failure = 0, now, ""
         self._sample_boot(machine, now)
-        machine.slots, machine.overdue = slots, False
+        machine.slots, machine.overdue, machine.up_at = slots, False, now
         self._move(now, machine, State.UP, reason)
 
     def _unlisted(self, now: float, machine: Machine) -> None:
@@ -560,7 +605,7 @@ class Ledger:
 
     def _record_sighting(self, now: float, sighting: Sighting) -> Machine:
         """Records a machine that the cloud or an agent has reported. If no open launch explains it, releases it."""
-        launch, slots = self.launches.get(sighting.token), sighting.slots or self.settings.slots_per_machine
+        launch, offer = self.launches.get(sighting.token), self._offer(sighting.token)
         # The cloud's clock may differ from ours, but a machine was launched after it was asked for, and before now.
         launched_at = min(max(sighting.launched_at, launch.asked_at if launch else -math.inf), now)
         if known := self.machines.get(sighting.id):
@@ -568,7 +613,8 @@ class Ledger:
                 known.launched_at = launched_at
                 self._dirty[MACHINES + known.id] = known
             return known
-        machine = Machine(sighting.id, sighting.token, launched_at, State.BOOTING, now, "launched", slots)
+        machine = Machine(sighting.id, sighting.token, launched_at, State.BOOTING, now, "launched", offer.slots)
+        machine.slots, machine.offer = sighting.slots or offer.slots, offer
         if sighting.queued:
             machine.state, machine.reason, machine.started = State.QUEUED, sighting.queued, False
         if now - launched_at > self.settings.lease_s:  # the reply to a repeated launch also names machines long gone
@@ -604,6 +650,7 @@ class Ledger:
     def _forget_machine(self, now: float, machine: Machine) -> None:
         totals, periods = self._change_totals(), self._periods(now, machine)
         totals.billed_periods += periods
+        self._add_tally(totals.tallies, now, machine)
         totals.billed_to[machine.billed_as] = totals.billed_to.pop(machine.billed_as, self._billed(machine)) + periods
         if len(totals.billed_to) > BILLS_KEPT:
             billed = totals.billed_to.pop(oldest := next(iter(totals.billed_to)))
@@ -629,13 +676,17 @@ class Ledger:
     def _forget_launch(self, token: str) -> Launch | None:
         self._called_at.pop(token, None)
         self._in_doubt.pop(token, None)
+        self._optional.discard(token)
         if launch := self.launches.pop(token, None):
             self._dirty[LAUNCHES + token] = None
         return launch
 
-    def _refused(self, now: float, token: str, text: str, reason: str = "") -> None:
-        if not self._fallback.refused(now, choice_of(token), self.settings.choices):
-            if self.capacity.ceiling is None:
+    def _offer(self, token: str) -> Offer:
+        return self.chooser.offers[choice_of(token) % len(self.chooser.offers)]
+
+    def _refused(self, now: float, token: str, is_optional: bool, text: str, reason: str = "") -> None:
+        if not self.chooser.refused(now, choice_of(token)) or is_optional:
+            if self.capacity.ceiling is None and not is_optional:
                 self._note(now, None, "fallback", f"{text}; the next launch asks for another zone, type or market")
             return
         held = self.held - self.unanswered
@@ -651,15 +702,29 @@ class Ledger:
             raise ValueError(f"machine {machine} is {known.state}, not up")
         return known
 
-    def _periods(self, now: float, machine: Machine) -> int:
+    def _periods(self, now: float, machine: Machine) -> float:
         """What the machine has cost, beyond what the totals already hold for it."""
         if not machine.started:
             return 0
-        ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
-        periods = max(1, math.ceil((ended_at - machine.launched_at) / self.settings.billing_s))
-        return max(0, periods - self._billed(machine))
+        periods = _held_s(now, machine) / self.settings.billing_s
+        return max(0, max(1, periods if self.settings.bills_by_second else math.ceil(periods)) - self._billed(machine))
 
-    def _billed(self, machine: Machine) -> int:
+    def _add_tally(self, tallies: Tallies, now: float, machine: Machine) -> None:
+        minutes = self._periods(now, machine) * self.settings.billing_s / 60
+        if not (minutes and machine.offer.slots):  # an earlier release recorded no offer
+            return
+        offer, held_s, boot_s = machine.offer, _held_s(now, machine), 0.0
+        if self._billed(machine):  # it has come back after it was forgotten
+            held_s = minutes * 60
+        else:
+            boot_s = held_s if machine.up_at is None else min(machine.up_at - machine.launched_at, held_s)
+        priced, key = minutes * bool(offer.price), f"{offer.market} {offer.type}"
+        tally = Tally(
+            minutes, boot_s / 60, minutes - held_s / 60, priced, priced * offer.price / 60, minutes * machine.slots
+        )
+        tallies[key] = tally.plus(tallies.get(key, Tally()))
+
+    def _billed(self, machine: Machine) -> float:
         token, periods = self.totals.billed_on.get(host_of(machine.id), (None, 0))
         return self.totals.billed_to.get(machine.billed_as, periods if token == machine.token else 0)
 
@@ -669,3 +734,8 @@ class Ledger:
 
     def _note(self, now: float, machine: str | None, kind: str, text: str) -> None:
         self._next.notes.append(Note(now, machine, kind, text))
+
+
+def _held_s(now: float, machine: Machine) -> float:
+    ended_at = (machine.unheard_since or now) if machine.ended_at is None else machine.ended_at
+    return max(ended_at - machine.launched_at, 0.0)

@@ -1,4 +1,4 @@
-"""Limits on the ledger's launch calls: the cloud's rate limit, capacity and choices, and back-off after failures."""
+"""Limits on the ledger's launch calls: the cloud's rate limit and capacity, and back-off after failures."""
 
 from typing import Literal
 
@@ -7,7 +7,6 @@ from ebbtide.scheduler.ledger_records import Totals
 from ebbtide.scheduler.settings import PoolSettings
 
 PROBE_S = 5.0  # a refused call costs nothing, so capacity is tried again soon
-FALLBACK_S = 300.0  # after this long with no refusal, the first choice is tried again
 LONGEST_RETRY_S = 16.0
 LONGEST_REJECTED_RETRY_S = 60.0  # only a call can show that an operator has fixed the cause
 FIRST_BACK_OFF_S = 30.0
@@ -75,31 +74,6 @@ class Capacity:
     def room(self, now: float, within_quota: int) -> int:
         probing = self.ceiling is None or now - self._refused_at >= PROBE_S
         return min(within_quota, self._batch or within_quota) if probing else 0
-
-
-class Fallback:
-    """Which choice of zone, type and market the next launch asks for. A successor begins with the first."""
-
-    def __init__(self) -> None:
-        self._choice = self._refusals = 0  # in a row
-        self._refused_at = 0.0
-
-    def choice(self, now: float) -> int:
-        if now - self._refused_at > FALLBACK_S:
-            self._choice = self._refusals = 0
-        return self._choice
-
-    def granted(self) -> None:
-        self._refusals = 0
-
-    def refused(self, now: float, choice: int, choices: int) -> bool:
-        """Goes on to the next choice. Returns whether all have now been refused, and then begins again."""
-        if choice != self._choice:  # the answer to an earlier call
-            return choices == 1
-        is_last = self._refusals + 1 >= choices
-        self._choice, self._refusals = (0, 0) if is_last else ((choice + 1) % choices, self._refusals + 1)
-        self._refused_at = now
-        return is_last
 
 
 class CallErrors:

@@ -7,8 +7,9 @@ import msgspec
 from msgspec import Struct
 
 from ebbtide.arithmetic.fingerprint import Fingerprint
+from ebbtide.cloud.spec import Offer
 
-RECORD_VERSION = 3  # earlier versions lack some fields, and are read with their defaults
+RECORD_VERSION = 4  # earlier versions lack some fields, and are read with their defaults
 PREFIX = "pool/"
 MACHINES, LAUNCHES, TOTALS = f"{PREFIX}machines/", f"{PREFIX}launches/", f"{PREFIX}totals"
 
@@ -19,7 +20,7 @@ class State(StrEnum):
     QUEUED = "queued"  # it waits in the cloud's queue, as in Slurm's: neither billed nor timed
     BOOTING = "booting"  # billed, and its agent has not been heard yet
     UP = "up"
-    DRAINING = "draining"  # an operator or a preemption notice wants it empty
+    DRAINING = "draining"  # an operator or the cloud wants it empty, or a spot machine has come in its place
     RELEASING = "releasing"  # recorded before terminate is called, and never undone: the cloud has no fencing
     GONE = "gone"  # remembered a while, so that a lagging listing cannot bring it back as an orphan
 
@@ -51,6 +52,8 @@ class Machine(Struct):
     unheard_since: float | None = None  # after an outage of the controller: its last sign of life
     started: bool = True  # false for one that has not left the cloud's queue, and so costs nothing
     ends_at: float | None = None  # when the notice of its preemption runs out, if its agent has said
+    offer: Offer = Offer()  # as it stood when the machine was bought
+    up_at: float | None = None
     version: int = RECORD_VERSION
 
     @property
@@ -69,12 +72,32 @@ class Launch(Struct):
     version: int = RECORD_VERSION
 
 
+class Tally(Struct, frozen=True, omit_defaults=True):
+    """What some machines have cost."""
+
+    minutes: float = 0.0
+    boots: float = 0.0  # this and the next two are parts of `minutes`
+    rounding: float = 0.0
+    priced: float = 0.0  # of offers that state a price
+    money: float = 0.0  # for those
+    slot_minutes: float = 0.0
+
+    def plus(self, other: "Tally", times: float = 1.0) -> "Tally":
+        pairs = zip(msgspec.structs.astuple(self), msgspec.structs.astuple(other), strict=True)
+        return Tally(*(ours + times * theirs for ours, theirs in pairs))
+
+
+Tallies = dict[str, Tally]  # by market and type, as in "spot c7a.4xlarge"
+
+
 class Totals(Struct):
     """Counts that outlive the records of single machines."""
 
-    billed_periods: int = 0  # of machines that are gone
-    billed_to: dict[str, int] = {}  # the latest machines' shares of those, oldest first: one may be listed again
-    billed_on: dict[str, tuple[str, int]] = {}  # by own host: the token and share of its last machine before those
+    billed_periods: float = 0  # of machines that are gone
+    billed_to: dict[str, float] = {}  # the latest machines' shares of those, oldest first: one may be listed again
+    billed_on: dict[str, tuple[str, float]] = {}  # by own host: the token and share of its last machine before those
+    tallies: Tallies = {}  # of machines that are gone. Versions before 4 kept none
+    arithmetics: dict[str, int] = {}  # by type: a digest of the fingerprint that it last delivered
     launched: int = 0
     failed_boots: int = 0
     orphans: int = 0

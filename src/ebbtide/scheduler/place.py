@@ -298,7 +298,8 @@ class Placement:
             rooms = picker.rooms(tenant, count, barred=barred)
             rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
-                rooms = self._rooms_to_run(tenant, count, wanted=False)
+                may_wait = supply.may_await_replacement(machine, tenant.demand.pause_s)
+                rooms = rooms if may_wait else self._rooms_to_run(tenant, count, wanted=False)
             elif sum(rooms.values()) < count and not tenant.whole and is_by_choice:
                 rooms = picker.rooms(tenant, count, False, barred)  # its cores are there, but in fractions
                 if not tenant.sharing.has_spare_ranks:  # it might find no other machine fast enough to relieve it

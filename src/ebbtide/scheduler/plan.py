@@ -214,6 +214,17 @@ class Wait(Struct, frozen=True):
         return self.cause not in (Cause.BOOTING, Cause.CLOUD_QUEUE, Cause.ADMISSION, Cause.OWNER_ADMISSION)
 
 
+class Wish(Struct, frozen=True, kw_only=True):
+    """What a launch is for, as far as the choice among the cloud's offers cares."""
+
+    slots: float = 1.0
+    width: int = 1  # of the widest waiting worker
+    arithmetic: Fingerprint = ""  # that the machines must have, if any
+    quota_to_spare: float = math.inf  # the slots by which the quota may shrink, through buying smaller machines
+    is_pressing: bool = True  # some job cannot wait for spot machines
+    is_optional: bool = False  # it would only replace on-demand machines, so its refusal is no shortage
+
+
 class Plan(Struct):
     """All that one pass of the allocator has decided."""
 
@@ -227,6 +238,9 @@ class Plan(Struct):
     is_urgent: bool = False  # jobs that have to leave a machine were left to the next pass, which should come soon
     launch: int = 0  # machines to ask for, beyond those on their way
     launch_reason: str = ""
+    choice: int = 0  # the offer to ask for
+    wish: Wish = Wish()
+    drain: dict[str, str] = {}  # machine to reason
     too_many_coming: bool = False  # jobs could do without a whole machine of those on their way
     release: dict[str, str] = {}  # machine to reason; none of them holds a task or is named by a grant
     leaving: set[str] = set()  # the machines that are released once they are empty and their time has come

@@ -11,6 +11,8 @@ from collections.abc import Sequence, Set
 from ebbtide.autoscale.thresholds import LOWER_PART
 from ebbtide.scheduler.admit_arithmetic import Match
 from ebbtide.scheduler.fit import pack
+from ebbtide.scheduler.ledger_records import Machine
+from ebbtide.scheduler.markets import RETURNED_REASON, order, wish_of, wish_to_return
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.plan import ROUNDING, Plan, Stage
 from ebbtide.scheduler.supply import Supply, slots_of
@@ -31,8 +33,12 @@ class Need:
         stuck: float,
         gathering: float,
         occupancy: Occupancy,
+        dear: Sequence[Machine],
     ):
-        """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought."""
+        """Pins wait for `gathering` cores, some of which are lent. Machines are kept for those, and none is bought.
+
+        The on-demand machines in `dear` are to make way for spot ones.
+        """
         self._supply, self.match, self._gathering = supply, match, gathering
         allowed = [
             min(cores, sum(d.slots_on(m) for m in d.held if m in supply.up)) if d.awaits_store else cores
@@ -49,6 +55,7 @@ class Need:
         avoided = (supply.up[m].slots - occupancy.planned[m] for m, replace in supply.slow.items() if not replace)
         self.cores = supply.cores - sum(max(idle, 0) for idle in avoided)
         self.unused = slots_of(supply.up[m] for m in supply.up.keys() - occupancy.occupied - supply.slow.keys())
+        self.dear = dear
         self.wide: Counter[int] = Counter()  # the workers of several slots that have no place, by their width
         for d, cores in zip(match.jobs, allowed, strict=True):
             if d.width > 1 and not d.immovable and not match.mixed:
@@ -81,7 +88,8 @@ class Need:
         idle = self.match.idle if self.match.mixed else self.cores - self.wanted
         beyond_quota = (len(self._supply.up) - self._supply.quota) * self._supply.slots
         headroom = self.shared * (1 / threshold_part - 1)
-        return max(idle - headroom - self.spare - self._gathering, min(idle, beyond_quota)) + ROUNDING
+        kept = self.spare + self._gathering + slots_of(self.dear)  # the last is for their jobs to move to
+        return max(idle - headroom - kept, min(idle, beyond_quota)) + ROUNDING
 
 
 class Provisioner:
@@ -129,7 +137,7 @@ class Provisioner:
             elif is_in_the_way or ledger.is_due(now, ledger.machines[machine], margin_s):
                 paid_s = ledger.paid_s(now, ledger.machines[machine])
                 plan.release[machine] = f"empty, with {paid_s:.0f} s paid for: {empty[machine]}"
-        surplus = -missing - slots_of(supply.up[machine] for machine in leaving)
+        surplus = -missing - slots_of(supply.up[machine] for machine in leaving) - slots_of(need.dear)
         # While a job waits, any of the machines on their way may be the first to come.
         for booting in supply.booting if not (queued or self._adding_for) else ():
             if surplus >= booting.slots and ledger.paid_s(now, booting) <= margin_s:
@@ -146,19 +154,33 @@ class Provisioner:
         self._adding_for.intersection_update(waiting)
         overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
         self._adding_for.update(overdue)
-        plan.too_many_coming = supply.coming > 0 and missing <= -slots and not need.wide.total()
+        plan.too_many_coming = supply.coming > 0 and missing + slots_of(need.dear) <= -slots and not need.wide.total()
         # A start, a recovery or a preemption cannot wait to see whether scattered cores can be brought together.
         urgent = 0.0 if need.match.mixed else max(stranded - supply.coming, need.for_wide) - ROUNDING
         if urgent > 0 or (need.wide.total() and supply.coming):
             self._adding_for.add(None)
         # If empty machines already have the room, more of them would not help.
         if is_short or urgent > 0 or (overdue and need.unused <= queued):
-            count = supply.machines_for(max(missing, urgent), served={grant.job for grant in plan.grants})
-            plan.launch = min(count, ledger.room(now))
+            order(plan, supply, wish_of(supply, need.match, plan.waits, max(missing, urgent), need.wanted))
             plan.launch_reason = (
                 f"jobs want {need.wanted:.0f} slots and {need.spare:.0f} spare;"
                 f" {need.cores:.0f} are up and {supply.coming} on their way"
             )
+        elif need.dear:
+            self._return_to_spot(plan, supply, need, slots_of(supply.up[machine] for machine in leaving))
+
+    def _return_to_spot(self, plan: Plan, supply: Supply, need: Need, leaving: int) -> None:
+        """Buys spot machines beside on-demand ones, and drains each of those once the pool can do without it."""
+        idle, dear = -need.missing() - leaving, [m for m in need.dear if m.id not in plan.leaving]
+        if need.match.mixed:
+            idle = need.match.idle - leaving + supply.coming
+        for machine in list(dear):
+            if machine.slots <= idle - supply.coming and machine.id not in need.match.needed:
+                plan.drain[machine.id], idle = RETURNED_REASON, idle - machine.slots
+                dear.remove(machine)
+        if dear and (wish := wish_to_return(supply, need.match, dear[0], slots_of(dear) - idle, need.wanted)):
+            order(plan, supply, wish)
+            plan.launch_reason = f"{slots_of(dear)} on-demand slots could return to spot"
 
     def _withdraw(self, plan: Plan, supply: Supply, surplus: float) -> None:
         """Takes `surplus` cores out of the cloud's queue. The requests that have waited longest keep their places."""

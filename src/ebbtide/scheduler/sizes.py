@@ -13,12 +13,13 @@ from ebbtide.scheduler.ledger_records import State
 class Sizes:
     """The slots of the machines that launches would bring, and of the whole quota.
 
-    A cloud sells any number of machines of one size. A team's own hosts are a known list, in `PoolSettings.offers`.
+    A cloud sells any number of machines, which count here at its largest size. A team's own hosts are a known list, in
+    `PoolSettings.offers`.
     """
 
     def __init__(self, ledger: Ledger) -> None:
         settings = ledger.settings
-        self._each = settings.slots_per_machine
+        self._each = ledger.chooser.largest
         self._running_total: list[int] | None = None  # of the first 0, 1, 2... offers
         self.untaken = [slots for machine, slots in (settings.offers or {}).items() if machine not in ledger.machines]
         if settings.offers is not None:

@@ -7,7 +7,7 @@ from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from functools import cached_property
 
 from ebbtide.scheduler.fit import pack
-from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger import WARNED_REASON, Ledger
 from ebbtide.scheduler.ledger_records import Machine, State
 from ebbtide.scheduler.plan import ROUNDING, Cause, Demand, Stage, Wait
 from ebbtide.scheduler.sizes import Sizes
@@ -18,6 +18,7 @@ SOON_PART = 0.15  # of the machines old enough to be up, about this part comes w
 SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last complaint
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_AVOIDED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
+LEAVING_S, LEAVING_PAUSES = 45.0, 3.0  # the part of a notice that is kept for a move
 BARRED_REASON = "a job keeps failing there"
 
 
@@ -75,7 +76,9 @@ class Supply:
         self.booting = [machine for machine in ledger.by_state[State.BOOTING].values() if not machine.overdue]
         self.in_queue = sorted(ledger.by_state[State.QUEUED].values(), key=lambda machine: machine.launched_at)
         self.booting_slots = slots_of(self.booting)
-        self.coming = self.booting_slots + slots_of(self.in_queue) + sizes.slots_of_next(ledger.unanswered)
+        is_cloud = ledger.settings.offers is None
+        asked_for = ledger.slots_by_offer(()).total() if is_cloud else sizes.slots_of_next(ledger.unanswered)
+        self.coming = self.booting_slots + slots_of(self.in_queue) + asked_for
         shortest_boot_s = min(ledger.totals.boots_s, default=0.0)
         due = slots_of(machine for machine in self.booting if now - machine.launched_at >= shortest_boot_s)
         self.coming_soon = freeing + due * SOON_PART
@@ -165,6 +168,12 @@ class Supply:
         if not (known and known.preempted):
             return math.inf
         return (known.ends_at or known.since + self.ledger.settings.notice_s) - self.now
+
+    def may_await_replacement(self, machine: str, pause_s: float) -> bool:
+        """Whether workers stay on a machine that the cloud wants back, since squeezing them in slows other jobs."""
+        known = self.draining[machine]
+        has_time = self.notice_left_s(machine) > LEAVING_S + LEAVING_PAUSES * pause_s
+        return has_time and (known.preempted or known.reason == WARNED_REASON) and bool(self.coming or not self.is_full)
 
     def explain(self, tenant: Tenant, size: int, missing: float, ahead: float, free: float, what: str) -> Wait:
         """Why a job that wants `size` workers waits for `missing` cores, behind jobs that wait for `ahead` cores."""

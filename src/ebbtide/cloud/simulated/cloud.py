@@ -18,6 +18,7 @@ from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.inventory import CloudMachine, Inventory
 from ebbtide.cloud.simulated.placement import Placement
 from ebbtide.cloud.simulated.settings import Settings
+from ebbtide.cloud.spec import Wave
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.store import disk
 from ebbtide.transport.handshake import VERSION
@@ -60,7 +61,9 @@ class Cloud:
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
         # Ids differ from run to run, so that a controller's old records never name a restarted cloud's machine.
-        self._inventory = Inventory(settings.boot_s, settings.capacity, settings.seed, f"m{secrets.token_hex(3)}")
+        prefix = f"m{secrets.token_hex(3)}"
+        self._inventory = Inventory(settings.boot_s, settings.capacity, settings.seed, prefix, settings.offers)
+        self._waves: set[asyncio.Task[None]] = set()
         self._used_tokens = _UsedTokens(Path(settings.directory, "receipts"))
         self._placement = Placement()
         self._boots: dict[str, m.Boot] = {}
@@ -90,6 +93,27 @@ class Cloud:
             await asyncio.sleep(_AWAKE_EVERY_S)
             if (paused_s := time.monotonic() - slept_at - _AWAKE_EVERY_S) > _AWAKE_EVERY_S:
                 self._history.note("was_paused", for_s=paused_s)
+
+    def start_waves(self) -> None:
+        def strike_all(wave: Wave) -> None:
+            self._after(wave.every_s, lambda: strike_all(wave))
+            for deployment in list(self._inventory.accounts):
+                self._reclaim(deployment, wave)
+
+        if wave := self.settings.waves:
+            self._after(wave.every_s / 2, lambda: strike_all(wave))
+
+    def _reclaim(self, deployment: str, wave: Wave) -> bool:
+        async def take_back(machine: str) -> None:
+            if wave.warning_s:
+                await self.strike(deployment, m.Warn(machine))
+                await asyncio.sleep(wave.warning_s / self.settings.speed)
+            await self.strike(deployment, m.Preempt(machine, wave.notice_s))
+
+        struck = self._inventory.reclaim(self.now, deployment, wave)
+        self._waves = {task for task in self._waves if not task.done()}
+        self._waves.update(asyncio.create_task(take_back(machine.id)) for machine in struck)
+        return bool(struck)
 
     def _after(self, delay_s: float, action: Callable[[], None]) -> None:
         asyncio.get_running_loop().call_later(delay_s / self.settings.speed, action)
@@ -125,7 +149,8 @@ class Cloud:
             if machine.ended_s is None:
                 # The agent works out its machine's age by the wall clock, which may have stepped since `_origin`.
                 launched_at = time.time() - (self.now - machine.requested_s) / self.settings.speed
-                self._boots[machine.id] = m.Boot(machine.id, self.settings.slots_per_machine, launched_at, bootstrap)
+                slots = machine.offer.slots or self.settings.slots_per_machine
+                self._boots[machine.id] = m.Boot(machine.id, slots, launched_at, bootstrap)
                 self._placement.boot(machine.id)
                 self._send_wanted(())
 
@@ -193,6 +218,8 @@ class Cloud:
                 self._inventory.accounts[deployment].replies_to_lose += fault.count
             case m.SetCapacity():
                 self._inventory.set_capacity(self.now, fault.machines)
+            case m.Reclaim():
+                return self._reclaim(deployment, fault.wave)
             case _:
                 return await self._strike_machine(deployment, fault)
         return True

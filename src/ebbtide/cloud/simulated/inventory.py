@@ -7,7 +7,8 @@ from collections.abc import Iterable, Sequence
 
 from msgspec import Struct
 
-from ebbtide.cloud.provider import NoneLeftError, ThrottledError
+from ebbtide.cloud.provider import NoneLeftError, ThrottledError, choice_of
+from ebbtide.cloud.spec import Offer, Wave
 
 LAUNCH_BURST = 5
 LAUNCHES_PER_S = 2.0
@@ -27,11 +28,16 @@ class CloudMachine(Struct):
     up_s: float | None = None  # when its agent did start
     ended_s: float | None = None
     why: str | None = None
+    offer: Offer = Offer()
+    is_reclaimed: bool = False  # a wave has struck it
 
     def minutes(self, now: float) -> int:
         """Every started minute, from its request to its end."""
         held_s = (now if self.ended_s is None else self.ended_s) - self.requested_s
         return max(1, math.ceil(held_s / BILLING_UNIT_S))
+
+    def money(self, now: float) -> float:
+        return self.minutes(now) * self.offer.price / 60
 
 
 class Account:
@@ -50,11 +56,18 @@ class Inventory:
     """The machines of all deployments, under a real cloud's rules: rate limits, capacity, boot times and late lists."""
 
     def __init__(
-        self, boot_s: tuple[float, float], capacity: Sequence[tuple[float, int]], seed: int, prefix: str = "m"
+        self,
+        boot_s: tuple[float, float],
+        capacity: Sequence[tuple[float, int]],
+        seed: int,
+        prefix: str = "m",
+        offers: Sequence[Offer] = (),
     ) -> None:
         self.machines: dict[str, CloudMachine] = {}
         self.accounts: defaultdict[str, Account] = defaultdict(Account)
         self.held = 0
+        self.offers = list(offers) or [Offer()]
+        self.dry_until: dict[Offer, float] = {}
         self._prefix = prefix
         self.set_terms(0.0, boot_s, capacity, seed)
 
@@ -69,6 +82,7 @@ class Inventory:
         # Two streams, so that the boot times do not depend on how often anyone asks for a listing.
         self._boots = random.Random(f"{seed}/boots")
         self._lags = random.Random(f"{seed}/lags")
+        self._waves = random.Random(f"{seed}/waves")
 
     def set_capacity(self, now: float, machines: int) -> None:
         """Holds until the next step, if there is one."""
@@ -92,6 +106,8 @@ class Inventory:
         account.calls_left -= 1
         if token in account.launches:
             return account.launches[token], False
+        if now < self.dry_until.get(offer := self._offer(token), -math.inf):
+            raise NoneLeftError(f"there is no {offer} for now")
         limit = int(min(self.capacity(now), ceiling))
         if self.held >= limit:
             raise NoneLeftError(f"the cloud has room for {limit} machines, and {self.held} are held")
@@ -99,10 +115,25 @@ class Inventory:
         account.launches[token] = granted
         return granted, True
 
+    def _offer(self, token: str) -> Offer:
+        return self.offers[choice_of(token) % len(self.offers)]
+
+    def reclaim(self, now: float, deployment: str, wave: Wave) -> list[CloudMachine]:
+        """The machines that a wave strikes. It is for the caller to warn them, give them notice and end them."""
+        running = self.running(deployment, self.accounts[deployment].listed)
+        exposed = [one for one in running if one.offer.spot and one.up_s is not None and not one.is_reclaimed]
+        self._waves.shuffle(exposed)
+        in_turn = [machine.offer for machine in exposed]
+        struck = sorted(exposed, key=lambda one: in_turn.index(one.offer))[: math.ceil(wave.share * len(exposed))]
+        for machine in struck:
+            machine.is_reclaimed, self.dry_until[machine.offer] = True, now + wave.dry_s
+        return struck
+
     def _request(self, now: float, deployment: str, token: str) -> CloudMachine:
         account = self.accounts[deployment]
         boots_s = now + self._boots.uniform(*self._boot_s)
         machine = CloudMachine(f"{self._prefix}-{len(self.machines):04d}", deployment, token, now, boots_s)
+        machine.offer = self._offer(token)
         if account.boots_to_fail:
             account.boots_to_fail -= 1
             machine.boots_s = None

@@ -11,6 +11,7 @@ from ebbtide.base.history import DIRECTORY_VARIABLE
 from ebbtide.cloud.agent_process import AgentProcess, Site
 from ebbtide.cloud.simulated import cable, slowdown
 from ebbtide.cloud.simulated import messages as m
+from ebbtide.protocol.agent_settings import WARNED_FILE
 from ebbtide.protocol.agent_settings import Settings as AgentSettings
 
 
@@ -66,6 +67,8 @@ class SimulatedMachine(AgentProcess):
                 self.cut_power("killed")
             case m.Preempt():
                 self.give_notice(fault.notice_s / speed)
+            case m.Warn():
+                (self._disk / WARNED_FILE).touch()
             case _:
                 self._faults.append(fault)
                 self._apply(fault)

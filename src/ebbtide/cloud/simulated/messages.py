@@ -9,6 +9,7 @@ from aiohttp import ClientWebSocketResponse, web
 from msgspec import Meta, Struct, field
 
 from ebbtide.cloud.simulated.inventory import CloudMachine
+from ebbtide.cloud.spec import Wave
 from ebbtide.protocol.agent_settings import Bootstrap
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}\Z")]  # safe in a path and in a URL
@@ -119,6 +120,18 @@ class Preempt(Tagged, frozen=True, tag="preempt"):
     notice_s: Seconds = 120.0
 
 
+class Warn(Tagged, frozen=True, tag="warn"):
+    """The machine's agent gets an early warning."""
+
+    machine: str
+
+
+class Reclaim(Tagged, frozen=True, tag="reclaim"):
+    """One wave strikes the deployment's spot machines."""
+
+    wave: Wave
+
+
 class FailBoot(Tagged, frozen=True, tag="fail_boot"):
     """The deployment's next machines are billed, and never come up."""
 
@@ -137,8 +150,8 @@ class SetCapacity(Tagged, frozen=True, tag="set_capacity"):
     machines: Annotated[int, Meta(ge=0)]
 
 
-MachineFault = KillWorker | KillMachine | PauseMachine | IsolateMachine | SlowMachine | Preempt
-Fault = MachineFault | FailBoot | LoseReply | SetCapacity
+MachineFault = KillWorker | KillMachine | PauseMachine | IsolateMachine | SlowMachine | Preempt | Warn
+Fault = MachineFault | FailBoot | LoseReply | SetCapacity | Reclaim
 
 # Hosts: MessagePack over a WebSocket. `Wanted` and `Running` state their sender's whole view, and are sent on every
 # change and every new connection, so nothing that was lost with an old connection matters.

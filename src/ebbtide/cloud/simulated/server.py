@@ -45,6 +45,7 @@ async def serve(settings: Settings) -> None:
             runner = MachineRunner(Path(settings.directory), settings.machine_host, history, cpu_sets)
             runner.report_to(functools.partial(cloud.on_host_message, LOCAL))
             cloud.sign_up(LOCAL, "", len(cpu_sets) if settings.own_cores else LOCAL_ROOM, runner.handle)
+        cloud.start_waves()
         await cloud.note_pauses()
     finally:
         await cloud.stop()

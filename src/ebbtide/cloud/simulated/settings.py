@@ -5,7 +5,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cloud.spec import Offer, SimulatedSpec, Wave
 from ebbtide.transport.identity import Identity
 from ebbtide.transport.sockets import is_loopback
 
@@ -29,6 +29,8 @@ class Settings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     slots_per_machine: Positive = 16
     boot_s: tuple[Seconds, Seconds] = (30.0, 90.0)
     capacity: list[tuple[Seconds, Annotated[int, Meta(ge=0)]]] = []  # steps of (from second, machines); none is 1,000
+    offers: list[Offer] = []
+    waves: Wave | None = None
     speed: Annotated[float, Meta(gt=0)] = 1.0
     seed: int = 0
     local: bool = True  # whether machines run on this host too, besides hosts that sign up

@@ -41,6 +41,7 @@ class Spending(Struct, frozen=True, gc=False):
     packing: float = 0.0  # the cores that those count for each worker; 0 if the job was taken to have its own machines
     is_too_short: bool = False  # for a verdict on its saving
     owner: str = OPERATOR_NAME
+    machine_slots: float = 0.0  # the average size of its machines; 0 if it was not recorded
 
 
 def apportion(total: float, weights: Mapping[int, float]) -> dict[int, float]:
@@ -84,6 +85,7 @@ class Entry(Struct, frozen=True):
     packing: float = 0.0
     is_too_short: bool = False  # stored, since the totals that an earlier release summed count no job as that
     last_attempt: int = 0  # of which a rebuild has found a trace. The job's records may be from before a resume
+    machine_slots: float = 0.0
 
     @property
     def id(self) -> str:
@@ -98,7 +100,8 @@ class Entry(Struct, frozen=True):
         fixed = self.fixed_by_period or apportion(self.fixed_minutes, self.slot_s)
         job, bill = self.summary, self.fixed_minutes
         short = self.is_too_short or 0 < job.time_s < SHORTEST_JUDGED_S  # earlier releases stored a time at most
-        return Spending(job.id, job.name, self.slot_s, job.limits.workers, fixed, bill, self.packing, short, job.owner)
+        rest = self.packing, short, job.owner, self.machine_slots
+        return Spending(job.id, job.name, self.slot_s, job.limits.workers, fixed, bill, *rest)
 
     @property
     def totals(self) -> Totals:

@@ -19,7 +19,8 @@
     slow_links                 which machines' links are slow
     store_turns                which jobs may save now
     users, callers             who has a token, and what each may do
-    accounts, save_budget      each job's share of the bill, and how often jobs may save
+    accounts, prices           each job's share of the bill, and the bill in money
+    save_budget                how often jobs may save
     outages, ages              what is charged for a time in which no controller ran, and what expires after it
 
 The other modules keep job logs, archive and delete ended jobs, and build the API's views.

@@ -11,7 +11,7 @@ would be spare. So would a boot and the rest of a billing period, for the cores 
 import bisect
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from itertools import chain
 
@@ -20,6 +20,7 @@ from msgspec import structs
 from ebbtide.control.archive.formats import Spending, apportion
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
+from ebbtide.control.core.prices import Prices
 from ebbtide.control.core.records import CLUSTER, PRICE, BillRecord, ClusterRecord, PriceRecord
 from ebbtide.control.settings import Tuning
 from ebbtide.protocol.api import OPERATOR_NAME, Cost, CostLine, Price
@@ -76,7 +77,8 @@ class Accounts:
             return
         if self._bills and (period < self._starts[-1] or not may_close):
             return
-        self._bills[period] = BillRecord(self.billed(now) if self._bills else 0.0, until=until)
+        before, tallies = (self.billed(now), self._ledger.tallies(now * self._speed)) if self._bills else (0.0, {})
+        self._bills[period] = BillRecord(before, until=until, tallies_before=tallies)
         self._outbox.write_last(f"bill/{period}", self._bills[period])
         for old in [old for old in self._bills if now - old > self._tuning.cost_retain_s and old != period]:
             del self._bills[old]
@@ -119,7 +121,8 @@ class Accounts:
         slot_s, machines = job.tasks.slot_seconds(now), self._fixed_machines(job)
         fixed = {period: seconds / 60 * machines for period, seconds in _baseline_by_period(job, slot_s).items()}
         workers, bill, short = job.fixed_cores, self._fixed_bill(job), job.time_s(now) > 0 and job.is_too_short(now)
-        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, self._mean_packing(job), short, job.owner)
+        packing, slots = self._mean_packing(job), self._slots / job.tasks.average_price
+        return Spending(job.id, job.spec.name, slot_s, workers, fixed, bill, packing, short, job.owner, slots)
 
     def forget(self, spent: Spending) -> None:
         """Keeps a deleted job's spending from turning into spare."""
@@ -147,9 +150,8 @@ class Accounts:
         for period, bill in bills.items():
             bill.until = self.period_of(period)[1]
         spending, finest_s = [self.spending(now, job) for job in jobs], self._tuning.cost_period_s
-        return Statement(
-            bills, self.billed(now), spending, finest_s, self._slots, self._minutes_a_slot_second, self._price
-        )
+        so_far = BillRecord(self.billed(now), tallies_before=self._ledger.tallies(now * self._speed))
+        return Statement(bills, so_far, spending, finest_s, self._slots, self._minutes_a_slot_second, self._price)
 
     def _fixed_bill(self, job: Job) -> float:
         """The job's part of the bill at fixed size. If its cores were up already, they would have been so there too."""
@@ -203,7 +205,7 @@ class Statement:
     """A copy of the accounts, so that a report over very many archived jobs can be made in another thread."""
 
     bills: dict[int, BillRecord]
-    billed: float
+    so_far: BillRecord  # as if a period began now
     spending: list[Spending]
     finest_s: int
     slots: int
@@ -230,51 +232,70 @@ class Statement:
 
         `only` keeps that owner's lines alone.
         """
-        lines = [line for line in self._lines(since, until, period_s, archived) if only in (None, line.owner)]
+        first = next((period for period in self.bills if self.end_of(period) > since), 0)
+
+        def counts(period: int) -> bool:
+            return since < self.end_of(period) and first <= period < until
+
+        prices = Prices(self.bills, self.so_far, self.price)
+        lines = self._lines(counts, lambda at: at // period_s * period_s if period_s else first, prices, archived)
+        lines = [line for line in lines if only in (None, line.owner)]
         lines = _summed_by_owner(lines) if by_owner else lines
         lines.sort(key=lambda line: (line.period_at, line.owner is None, -line.machine_minutes))
         minutes = round(math.fsum(line.machine_minutes for line in lines), 6)
         fixed = round(math.fsum(line.fixed_machine_minutes for line in lines), 6)
-        if self.price is None:
-            return Cost(lines, minutes, fixed)
-        a_minute = self.price.machine_hour / 60
-        lines = [structs.replace(line, money=line.machine_minutes * a_minute) for line in lines]
-        return Cost(lines, minutes, fixed, self.price, minutes * a_minute)
+        periods, spare = list(filter(counts, self.bills)), [line for line in lines if line.owner is None]
+        markets, parts = ([], []) if only else (prices.by_market(periods), prices.split(periods, spare))
+        return Cost(lines, minutes, fixed, self.price, _money_of(lines) if prices.are_known else None, markets, parts)
 
-    def _lines(self, since: float, until: float, period_s: int | None, archived: Iterable[Spending]) -> list[CostLine]:
+    def _lines(
+        self, counts: Callable[[int], bool], line_at: Callable[[int], int], prices: Prices, archived: Iterable[Spending]
+    ) -> list[CostLine]:
         sums: dict[tuple[float, str | None, str, str | None], float] = defaultdict(float)
-        fixed_sums, unjudged_sums = sums.copy(), sums.copy()
-        first = next((period for period in self.bills if self.end_of(period) > since), 0)
+        fixed_sums, unjudged_sums, money_sums = sums.copy(), sums.copy(), sums.copy()
 
         def add(
             period: int,
-            job: str | None,
-            name: str,
-            owner: str | None,
+            whose: tuple[str | None, str, str | None],
             minutes: float,
             fixed: float,
+            money: float,
             unjudged: float = 0,
         ) -> None:
-            if since < self.end_of(period) and period < until and period >= first:
-                key = period // period_s * period_s if period_s else first, job, name, owner
-                sums[key] += minutes
+            if counts(period):
+                sums[key := (line_at(period), *whose)] += minutes
                 fixed_sums[key] += fixed
+                money_sums[key] += money
                 unjudged_sums[key] += unjudged
 
+        nobody = None, SPARE, None
         for spent in chain(archived, self.spending):
             for period, minutes, fixed, fixed_spare in _by_period(spent, self.slots, self.minutes_a_slot_second):
-                add(period, spent.job, spent.name, spent.owner, minutes, fixed, minutes if spent.is_too_short else 0)
-                add(period, None, SPARE, None, -minutes, fixed_spare)
-        ends = [*(bill.billed_before for bill in self.bills.values()), self.billed][1:]
-        for (period, bill), billed_after in zip(self.bills.items(), ends, strict=True):
-            add(period, None, SPARE, None, billed_after - bill.billed_before - bill.expired, bill.expired_fixed_spare)
+                money = minutes * prices.of_minute(period, spent.machine_slots)
+                add(period, (spent.job, spent.name, spent.owner), minutes, fixed, money, minutes * spent.is_too_short)
+                add(period, nobody, -minutes, fixed_spare, -money)
+        for period, bill in self.bills.items():
+            spare, price = prices.whole[period].minutes - bill.expired, prices.of_minute(period)
+            add(period, nobody, spare, bill.expired_fixed_spare, spare * price)
             for owner, (minutes, fixed) in _expired_by_owner(bill).items():
                 if minutes:
-                    add(period, "expired", EXPIRED, owner, minutes, fixed, bill.expired_unjudged.get(owner, 0))
+                    unjudged = bill.expired_unjudged.get(owner, 0)
+                    add(period, ("expired", EXPIRED, owner), minutes, fixed, minutes * price, unjudged)
         return [
-            CostLine(*key[:3], minutes, fixed_sums[key], 0 < minutes <= 2 * unjudged_sums[key], key[3])
+            CostLine(
+                *key[:3],
+                minutes,
+                fixed_sums[key],
+                0 < minutes <= 2 * unjudged_sums[key],
+                key[3],
+                money_sums[key] if prices.are_known else None,
+            )
             for key, minutes in sums.items()
         ]
+
+
+def _money_of(lines: Iterable[CostLine]) -> float:
+    return math.fsum(line.money or 0 for line in lines)
 
 
 def _expired_by_owner(bill: BillRecord) -> dict[str, tuple[float, float]]:
@@ -290,5 +311,8 @@ def _summed_by_owner(lines: Iterable[CostLine]) -> list[CostLine]:
         minutes = sum(line.machine_minutes for line in group)
         fixed = sum(line.fixed_machine_minutes for line in group)
         too_short = sum(line.machine_minutes for line in group if line.is_too_short)
-        summed.append(CostLine(period, None, owner or SPARE, minutes, fixed, 0 < minutes <= 2 * too_short, owner))
+        money = None if group[0].money is None else _money_of(group)
+        summed.append(
+            CostLine(period, None, owner or SPARE, minutes, fixed, 0 < minutes <= 2 * too_short, owner, money)
+        )
     return summed

@@ -316,6 +316,7 @@ class Archiver:
             spent.fixed_minutes,
             spent.packing,
             spent.is_too_short,
+            machine_slots=spent.machine_slots,
         )
         return JobToArchive(
             StoredJob(entry, _encoded(job), job.log.snapshot(), self._owner.deployment), job.record.archive

@@ -2,7 +2,8 @@
 
 They are the machines of its workers, *outsiders* if those are too few, and any that hold its recorded copy. A job needs
 two machines, or enough for a code once its copies are *wide*. A code takes twice the processor time, so copies are wide
-only while the pool loses machines in waves, or once keepers have refused the job's whole ranks.
+only while the pool loses machines in waves, or once keepers have refused the job's whole ranks. Outsiders also
+join a job whose machines are mostly of one spot offer.
 
 The allocator knows nothing of copies. A holder may go at once if the copy could then still lose another, as most coded
 copies can. Otherwise the job replaces its copy as soon as the holder is marked to go, and the release waits for that. A
@@ -13,7 +14,10 @@ one is recorded, when the next cannot have begun.
 """
 
 import heapq
-from collections.abc import Iterable, Mapping
+import math
+import zlib
+from collections import Counter
+from collections.abc import Callable, Iterable, Mapping
 
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.job import Job
@@ -84,7 +88,7 @@ class Keepers:
         width = self._width(job) if chosen else "own"
         if chosen:
             needed = HOLDERS if width == "own" else copies.WIDE_SHARDS
-            chosen.update(self._outsiders(job, needed - sum(map(self._will_last, job.tasks.assigned))))
+            chosen.update(self._outsiders(job, needed))
         machines = chosen.union(recorded.holders if recorded else ())
         if job.has_tasks and job.copies.are_wanted is not False and not job.copies.has_new:
             machines.update(agents.keepers_of(job.full_id), found)
@@ -96,6 +100,7 @@ class Keepers:
         told = job.copies
         if (addresses, lasting, going, width) != (told.keepers, told.lasting, told.going, told.width):
             told.keepers, told.lasting, told.going, told.width = addresses, lasting, going, width
+            told.spot = {one: offer for one in sorted(lasting) if (offer := self._spot_offer(one))}
             self._outbox.resend_directives([job.id])
 
     def _width(self, job: Job) -> CopyWidth:
@@ -111,13 +116,30 @@ class Keepers:
     def _will_last(self, machine: str) -> bool:
         return not self._is_going(machine) and machine in self._ledger.reachable
 
-    def _outsiders(self, job: Job, count: int) -> list[str]:
+    def _spot_offer(self, machine: str) -> str:
+        """Empty unless the cloud has other offers, which a wave that takes this one would spare."""
+        offer = self._ledger.machines[machine].offer
+        return str(offer) if offer.spot and len(self._ledger.settings.choices) > 1 else ""
+
+    def _outsiders(self, job: Job, needed: int) -> list[str]:
+        """Whole ranks need a partner of another offer, and one partner takes those of two machines at most."""
+        own = [self._spot_offer(one) for one in job.tasks.assigned if self._will_last(one)]
+        offer, alike = max(Counter(filter(None, own)).items(), key=lambda item: item[1], default=("", 0))
+        lacking = math.ceil(alike / 2) - (len(own) - alike) if max(len(own), needed) < copies.FEWEST_CODED else 0
+        apart = self._others(job, lacking, lambda one: self._spot_offer(one) != offer)
+        return apart + self._others(job, needed - len(own) - len(apart), lambda one: one not in apart)
+
+    def _others(self, job: Job, count: int, suits: Callable[[str], bool]) -> list[str]:
         """The job stays with those that it has. Otherwise a busy machine is best, since an idle one may soon go."""
         agents, assigned, found = self._agents, job.tasks.assigned, list[str]()
+
+        def rank(one: str) -> tuple[bool, int, int, str]:
+            # Machines with neighbouring names are often of one launch, and so of one offer.
+            scattered = zlib.crc32(f"{one} {job.id}".encode()) if self._ledger.chooser.has_spot else 0
+            return not agents.is_busy(one), agents.kept_jobs(one), scattered, one
+
         for machines in agents.keepers_of(job.full_id), agents.known:
             if len(found) < count:
                 others = (one for one in machines if one not in assigned and one not in found and self._will_last(one))
-                found += heapq.nsmallest(
-                    count - len(found), others, key=lambda one: (not agents.is_busy(one), agents.kept_jobs(one), one)
-                )
+                found += heapq.nsmallest(count - len(found), filter(suits, others), key=rank)
         return found

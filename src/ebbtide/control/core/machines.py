@@ -5,6 +5,7 @@ from collections.abc import Mapping, Sequence
 
 from ebbtide.cloud.hosts.messages import Entry, host_of
 from ebbtide.cloud.provider import CloudError, Instance
+from ebbtide.cloud.spec import ProviderSpec
 from ebbtide.control import settings
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.failure_detector import FailureDetector
@@ -34,6 +35,7 @@ class Machines:
         self,
         now: float,
         given: settings.PoolSettings,
+        cloud: ProviderSpec,
         speed: float,
         stem: str,
         records: Mapping[str, bytes],
@@ -45,7 +47,7 @@ class Machines:
     ) -> None:
         self.hosts = hosts  # None unless the machines are a team's own hosts
         self.passed_over: dict[str, float] = {}  # the machines that were of no use to a job lately, and when
-        self._given = given
+        self._given, self._cloud = given, cloud
         self._cluster = cluster
         self._speed = speed
         self._outbox = outbox
@@ -272,13 +274,15 @@ class Machines:
 
     def _settings(self) -> PoolSettings:
         limits, slots = self.limits, self._given.slots_per_machine
+        largest = max(offer.slots or slots for offer in self._cloud.offers)
         return PoolSettings(
             slots_per_machine=slots,
             quota=limits.max_machines,
             boot_s=self._given.boot_s,
             launches_per_s=self._given.launches_per_s,
-            choices=self._given.choices,
-            min_spare_slots=limits.spare_machines * (self.hosts.usual_slots() if self.hosts else slots),
+            choices=tuple(self._cloud.offers),
+            bills_by_second=self._cloud.bills_by_second,
+            min_spare_slots=limits.spare_machines * (self.hosts.usual_slots() if self.hosts else largest),
             # Calls and an agent's start take real time, however fast the policy's clock runs.
             lease_s=ABANDONED_S * self._speed,
             least_boot_wait_s=8 * self._speed,

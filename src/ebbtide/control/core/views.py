@@ -157,6 +157,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         claimed=sum(workers * core.jobs[job].tasks.share for job, workers in jobs.items()),
         copies_bytes=agent.kept_bytes if (agent := core.agents.known.get(known.id)) else 0,
         busy=None if is_silent else _busy(core, known.id),
+        offer=str(known.offer) if known.offer.slots and len(core.ledger.settings.choices) > 1 else "",
     )
 
 

@@ -77,6 +77,7 @@ class LeaderTerm:
             shared=shared,
             unsaved=settings.unsaved,
             isolation=settings.whole_isolation,
+            cloud=settings.provider,
         )
         self.core = Controller(setup, leadership.number, secrets.token_hex(6), records, self.now())
         self.catalogue = Catalogue(resources.blobs)

@@ -1,9 +1,11 @@
 """The simulated cloud in virtual time: it boots machines, answers the ledger's calls, and times leaks."""
 
 import heapq
+from collections.abc import Sequence
 
 from ebbtide.cloud.provider import CloudError
 from ebbtide.cloud.simulated.inventory import CloudMachine, Inventory
+from ebbtide.cloud.spec import Offer
 from ebbtide.lab.workload.format import Cloud
 from ebbtide.protocol.agent_settings import Timeouts
 from ebbtide.scheduler.ledger import Ledger
@@ -15,8 +17,8 @@ DEPLOYMENT = "simulated"
 class VirtualCloud:
     """Wraps the live simulated cloud's accounting, with no processes behind its machines."""
 
-    def __init__(self, cloud: Cloud, seed: int) -> None:
-        self.inventory = Inventory(cloud.boot_s, cloud.capacity, seed)
+    def __init__(self, cloud: Cloud, seed: int, offers: Sequence[Offer] = ()) -> None:
+        self.inventory = Inventory(cloud.boot_s, cloud.capacity, seed, offers=offers)
         self.account = self.inventory.accounts[DEPLOYMENT]
         self.running: dict[str, CloudMachine] = {}
         self.longest_leak_s = 0.0

@@ -71,7 +71,7 @@ class World:
     ) -> None:
         """Each job gets a copy of `policy`."""
         self.now = 0.0
-        self.cloud = VirtualCloud(workload.cloud, workload.seed)
+        self.cloud = VirtualCloud(workload.cloud, workload.seed, settings.choices)
         self.machines = Machines(workload.cloud.slots_per_machine, charges, workload.seed)
         self.outcomes = {job.name: JobOutcome(job.name, job.submit_s) for job in workload.jobs}
         self.runs: dict[str, Run] = {}
@@ -87,7 +87,7 @@ class World:
         self._arrivals = sorted(workload.jobs, key=lambda job: job.submit_s)[::-1]
         self._records: dict[str, bytes] = {}
         self._leader_terms = 0
-        self._ledger: Ledger | None = None
+        self.ledger: Ledger | None = None
         self._allocator = Allocator()
         self._unheard: dict[str, float] = {}  # machines that are up or were, and since when they have not been heard
 
@@ -126,7 +126,7 @@ class World:
             return False
         self._down_until = self.now + for_s
         if kill:
-            self._ledger = None
+            self.ledger = None
             for run in self.runs.values():
                 run.policy = self._new_policy()
         return True
@@ -164,15 +164,15 @@ class World:
 
     def _control(self) -> Ledger:
         now = self.now
-        if self._ledger is None:
+        if self.ledger is None:
             self._leader_terms += 1
-            self._ledger, self._allocator = (
+            self.ledger, self._allocator = (
                 Ledger(self._settings, now, f"s{self._leader_terms}", self._records),
                 Allocator(),
             )
-            serving = [m.id for m in self._ledger.machines.values() if m.state in (State.UP, State.DRAINING)]
+            serving = [m.id for m in self.ledger.machines.values() if m.state in (State.UP, State.DRAINING)]
             self._unheard.update(dict.fromkeys(serving, now))
-        ledger = self._ledger
+        ledger = self.ledger
         self._detect_failures(ledger)
         for run in self.runs.values():
             self._hear(run, ledger)

@@ -159,7 +159,8 @@ class Copies:
             lent = sorted(others, key=lambda one: (one not in holders, one))[: max(WIDE_SHARDS - len(sound), 0)]
             sound = sorted(sound + lent)
         is_coded = len(sound) >= FEWEST_CODED
-        chosen = choose_groups(machines, sound) if is_coded else choose_keepers(machines, plan.lasting)
+        sound.sort(key=lambda machine: plan.spot.get(machine, ""))  # so that each group has its share of each offer
+        chosen = choose_groups(machines, sound) if is_coded else choose_keepers(machines, plan.lasting, plan.spot)
         addresses = plan.keepers if keeps and self.may_keep else {}
         with_mapped &= bool(addresses)
         orders = {}
@@ -207,10 +208,12 @@ def choose_groups(machines: Mapping[int, str], sound: list[str]) -> dict[int, li
     return {task: sound[task % count :: count] for task in machines}
 
 
-def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict[int, list[str]]:
+def choose_keepers(
+    machines: Mapping[int, str], lasting: frozenset[str], spot: Mapping[str, str] = {}
+) -> dict[int, list[str]]:
     """For each worker: its own machine, a partner, and a reserve in case one of those fails.
 
-    An own machine that will not last is only the reserve.
+    An own machine that will not last is only the reserve. The partner is of another `spot` offer, if any is.
     """
     sizes = Counter(machine for machine in machines.values() if machine in lasting)
     ring = sorted(sizes, key=lambda machine: (-sizes[machine].bit_length(), machine))  # which few moves change
@@ -218,9 +221,22 @@ def choose_keepers(machines: Mapping[int, str], lasting: frozenset[str]) -> dict
     for task, own in machines.items():
         choices = partners.get(own, ring)
         first = ring.index(choices[task % len(choices)]) if choices else 0
-        some = [machine for machine in [*ring[first:], *ring[:first], *others] if machine != own][:HOLDERS]
-        chosen[task] = [own, *some] if own in lasting else [*some, own]
+        some = [machine for machine in [*ring[first:], *ring[:first], *others] if machine != own]
+        chosen[task] = (
+            _apart([own, *some], ring, spot)[: HOLDERS + 1]
+            if own in lasting
+            else [*_apart(some, ring, spot)[:HOLDERS], own]
+        )
     return chosen
+
+
+def _apart(keepers: list[str], ring: list[str], spot: Mapping[str, str]) -> list[str]:
+    """If the first two are of one offer, another moves up. That offer's machines share out evenly among the others."""
+    offer = spot.get(keepers[0]) if len(keepers) > 1 else None
+    if not (offer and offer == spot.get(keepers[1]) and (unlike := sorted(m for m in keepers if spot.get(m) != offer))):
+        return keepers
+    alike = [machine for machine in (*ring, keepers[0]) if spot.get(machine) == offer]
+    return list(dict.fromkeys([keepers[0], unlike[alike.index(keepers[0]) % len(unlike)], *keepers]))
 
 
 def _partners(ring: list[str], sizes: Mapping[str, int]) -> dict[str, list[str]]:

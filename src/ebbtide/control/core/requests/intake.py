@@ -99,7 +99,7 @@ class Intake:
         wide = f"; {explain_width(spec, width)}" if width > 1 else ""
         if (quota := self.core.users.quota(owner)) and workers * width > quota.cores:
             return f"{workers} workers cannot fit in {quota}{wide}"
-        cap, slots = self.core.machines.limits.max_machines, self.core.setup.pool.slots_per_machine
+        cap, slots = self.core.machines.limits.max_machines, self.core.machines.ledger.chooser.largest
         # A cap of 0 only holds the pool shut for a while, so work may queue behind it. Larger hosts may yet join.
         if cap and workers > cap * (slots // width) and not self.core.setup.pool.own_hosts:
             return f"{workers} workers cannot fit in the cap of {cap} machines with {slots} slots each{wide}"
