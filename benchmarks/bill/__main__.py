@@ -4,6 +4,7 @@
     python -m benchmarks.bill clocked                   # work by the processor's clock, for tuning: 9 minutes
     python -m benchmarks.bill clocked --keep DIR        # the same, but 5 minutes once DIR has the references
     python -m benchmarks.bill solvers --slow 1.3 1.15   # the first machine is 1.3 times slower, and the next 1.15
+    python -m benchmarks.bill fewer-solvers --spot      # at 35% of the price, with a wave every ten minutes
 
 The host is divided into simulated machines with cores of their own. The cloud's clock runs faster, so that a run of
 225 s pays for boots and started minutes as one of half an hour would. Computing, starts, moves and checkpoints take
@@ -12,6 +13,7 @@ their real time. `solvers` needs Debian's `lammps`, and `held-out` its `quantum-
 The mix runs under `mpiexec` before the fleet and, unless it is clocked, again after it. A job is held to the mean of
 those times, multiplied by the slowness of the machines that it used. The bill is given against the same runs perfectly
 packed, and on whole machines for each job. The floor is the part of the packed bill in which ranks computed.
+With `--spot`, money is given against the packed runs on demand, and the mix must leave a machine free for replacements.
 The benchmark exits with 1 if a job is late, or its answer differs.
 """
 
@@ -24,6 +26,7 @@ from statistics import fmean
 
 import msgspec
 
+from benchmarks import spot
 from benchmarks.bill import references, uneven
 from benchmarks.bill.mixes import MIXES, cores_of
 from benchmarks.bill.on_cluster import run_fleet
@@ -41,6 +44,8 @@ def measure(given: argparse.Namespace, built: Path) -> Run:
     cases, runs = [case for lane in lanes for case in lane], [before]
     machines = divide_cpus(len(os.sched_getaffinity(0)), given.machine_cores, own_cores=True)
     cloud = CloudConfig(slots_per_machine=given.machine_cores, quota=len(machines), own_cores=True, seed=given.seed)
+    if given.spot:
+        cloud = msgspec.structs.replace(cloud, offers=spot.offers(given.types), waves=spot.wave_of(given))
     with uneven.slowed(machines, given.slow) as slowness, temporary_cluster(cloud=cloud, speed=given.speed) as cluster:
         fleet = run_fleet(cluster, cases, before, given.seconds, slowness, given.policy)
     if given.mix not in CLOCKED_MIXES:
@@ -68,8 +73,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="fixes the boot times")
     parser.add_argument("--keep", type=Path, metavar="DIR", help="keeps builds, and the references of a clocked mix")
     parser.add_argument("--json", type=Path, help="a file for the run's figures")
+    parser.add_argument("--spot", action="store_true", help="buys spot machines, which waves take back")
+    spot.add_options(parser)
     given = parser.parse_args()
     needed, usable = cores_of(MIXES[given.mix]), len(os.sched_getaffinity(0)) // given.machine_cores
+    needed += given.machine_cores * given.spot
     if needed > usable * given.machine_cores:
         parser.error(f"this mix needs {needed} cores, and {usable} machines of {given.machine_cores} fit here")
     with tempfile.TemporaryDirectory() as folder:

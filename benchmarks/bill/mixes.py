@@ -64,6 +64,8 @@ MIXES: dict[str, list[Lane]] = {
     # Shows on two cores that the benchmark works.
     "smallest": [[spare("steady", 1)], [spare_program("swing", 1)]],
 }
+# Without `shield` and `wildfire`, so that 32 cores have room for the machines that replace reclaimed ones.
+MIXES["fewer-solvers"] = [lane for lane in MIXES["solvers"] if lane[0].problem not in ("shield", "wildfire")]
 
 
 def cores_of(mix: list[Lane]) -> int:

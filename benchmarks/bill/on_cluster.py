@@ -122,4 +122,6 @@ def run_fleet(
             held=held,
             core_seconds=usage.core_seconds(),
             jobs=[describe(client, case, watches[case.name], rights[case.name], speed) for case in cases],
+            money=60 * sum(one.money(statement.now_s) for one in statement.machines),
+            reclaimed=sum(one.is_reclaimed for one in statement.machines),
         )

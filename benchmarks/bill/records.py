@@ -37,6 +37,8 @@ class FleetRun(Struct):
     held: list[int]  # machines, about once a second
     core_seconds: dict[str, float]  # see `usage.py`
     jobs: list[JobRun]
+    money: float = 0.0  # in on-demand machine-minutes, if the cloud has a spot market
+    reclaimed: int = 0
 
 
 class Run(Struct):

@@ -95,4 +95,11 @@ def report(run: Run) -> bool:
         f"{scores.billed / scores.whole:.3f} of whole machines; floor {scores.floor / scores.packed:.3f}; "
         f"{len(scores.late)} late, {len(scores.wrong)} wrong"
     )
+    if fleet.money:
+        price = fleet.money / fleet.machine_minutes
+        print(
+            f"On spot, with {fleet.reclaimed} machines reclaimed and {sum(job.rollbacks for job in fleet.jobs)} "
+            f"rollbacks: money {price * scores.billed / scores.packed:.3f} of packed mpiexec on demand, "
+            f"{price * scores.billed / scores.whole:.3f} of whole machines"
+        )
     return not scores.late and not scores.wrong

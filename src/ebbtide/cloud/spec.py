@@ -173,7 +173,7 @@ class Ec2Spec(ProviderSpec, frozen=True, kw_only=True, tag="ec2"):
 
     @property
     def offers(self) -> list[Offer]:
-        """The preferred comes first. A zone's are all tried before the next's, since ranks in two zones talk slowly."""
+        """Tokens name these by their places, so the order must stay as it is."""
         markets = [True, False] if self.on_demand_fallback else [self.spot]
         ways = product(_listed(self.subnet), markets, _listed(self.instance_type))
         return [self._offer(*way) for way in ways]
