@@ -25,6 +25,7 @@ The need was an average over 60 s, so a surge from 40 cores to 114 took 104 s to
 but it looked only at stretches and handoffs. The gain is in the slowest pace.
 
 When the average over 15 s exceeds the trend by 15%, the trend now becomes that average, for as long as it rises. Copying it only while the gap was 15% left the trend that far behind, and took 54 s.
+With real controllers the surge now takes 32 s, and the test of the peak 212 s of its 300, of which 130 s are its own fixed waits.
 Taking the larger of the two averages would drop the need when the gap closed. Noise never set the rule off among 60 jobs in 40 minutes, because work moves a job's use and its allowed time together.
 
 ## Crowded machines, and grants that change nothing

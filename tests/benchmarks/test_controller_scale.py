@@ -20,6 +20,6 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
 def test_sharing_jobs_roll_back_once_when_the_leader_and_machines_die_together(tmp_path: Path) -> None:
     figures = peak.run(tmp_path, jobs=12, share=True)
     assert figures["broken"] == []
-    assert figures["share"]["workers"] == 12 * 120 and figures["share"]["machines_a_job"] > 5
+    assert figures["share"]["workers"] == 12 * 120 and figures["share"]["machines_a_job"] > 10
     assert figures["recovery"]["rollbacks"] == figures["recovery"]["jobs_hit"] > 2
     assert max(figures["recovery"]["iterates_again_s"]) < 30
