@@ -23,7 +23,7 @@ from benchmarks.solvers.sites import Site, one_machine
 
 # How to lengthen a program's case, and where it prints the minutes and seconds that it has taken.
 LONG = {
-    "lammps": ("sed -i 's/^run .*/run 24000/' melt.in", r"Loop time of ()(\S+)"),
+    "lammps": ("sed -i 's/^run .*/run 15000/' melt.in", r"Loop time of ()(\S+)"),
     "cloverleaf": ("sed -i 's/=500/=1920/; s/end_step=2000/end_step=300/' clover.in", r"Wall clock +()(\S+)"),
     "espresso": ("sed -i s/nstep=4/nstep=28/ silicon.in", r"PWSCF +:.*CPU +(?:(\d+)m)? *(\S+)s WALL"),
     "openfoam": ("sed -i 's/^endTime .*/endTime 0.5;/' system/controlDict", r"ClockTime = ()(\d+)"),
