@@ -14,10 +14,12 @@ import math
 import socket
 import struct
 import threading
+import time
 from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
+from ebbtide.base.beat import until_beat
 from ebbtide.transport.sockets import plain_route
 from ebbtide.transport.uploads import find_connections
 
@@ -133,7 +135,7 @@ class _Pacer:
             while not over.is_set():
                 readings = []
                 for _ in range(LOOKS_A_PERIOD):
-                    over.wait(LOOK_S)
+                    over.wait(until_beat(time.monotonic(), LOOK_S))
                     readings += [connection.read() for connection in self._connections]
                     self._limit()
                 self._rate.learn(readings)
