@@ -79,7 +79,7 @@ def test_a_nearly_tight_job_shares_only_once_its_slack_would_last_for_a_boot():
 def test_a_job_on_the_edge_of_being_tight_does_not_flap():
     advised, kinds = Advised(ranks=32), []
     edge_s = LEAST_WAIT_GAP_S * 16.5 / 32  # of computing between two waits
-    for part in (2, 0.9, 1.1, 0.9, 1.1, 0.7, 0.9):
+    for part in (2, 2, 0.9, 1.1, 0.9, 1.1, 0.7, 0.9):
         advised.load["turn_s"] = part * edge_s
         kinds += [bool(one.sharing) for one in advised.run(300)]
     assert [kind for kind, _ in itertools.groupby(kinds)] == [False, True, False]
