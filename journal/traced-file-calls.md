@@ -56,6 +56,40 @@ Seconds from the launch until the files are back, with four ranks, in three alte
 These runs are short, so the second for start and end, and the second for the first save, are a tenth or more of them. The controller and the client also had no other CPUs. We could not explain LAMMPS: two later pairs gave 1.00 and 1.05, and its slowest rank computed
 from 9.7 to 14.0 s in runs with the same settings. It needs a quiet host.
 
+## Writes to `/dev/null`
+
+A later profile of `damBreak` showed all four tracers busy, though only rank 0 writes files in each step. The other ranks print their log to `/dev/null`, and flush it 17 times a step. With cold caches each stop took 0.15 ms.
+
+| option | verdict |
+| --- | --- |
+| The tracer returns early for that name | The stop itself would remain, which is a third of the cost. Not built. |
+| A marked `write` that passes the filter | Another thread could put a file on the descriptor between the check and the call. |
+| **The message library checks the descriptor, and makes no call** | Chosen. A write that is never made cannot race. The check is a seek, an `fstat` that passes the filter, and a read of no bytes, which tells the descriptor's mode. |
+
+By itself that took the tracers from 7.8 to 4.1 s of processor time, and a run of 25 s from 1.45 to 1.27 times `mpirun`'s. C's `stdio` does not call the wrapper, and without namespaces the `fstat` still stops.
+
+## Runs of a minute
+
+Most of the losses in the short runs above were the start, the first save and noise. One run each, on four CPUs of a busy Xeon VM that also ran the controller and the client:
+
+| seconds | `mpirun` | Ebbtide | by the solver's own clock |
+| --- | --- | --- | --- |
+| LAMMPS | 102.1 | 106.6 | 101.4, 104.8 |
+| Quantum ESPRESSO | 62.6 | 62.2 | 62.0, 61.0 |
+| OpenFOAM | 62.9 | 80.8, with a rebuild of the message library | 62, 70 |
+
+OpenFOAM's loss is real. In a step of 55 ms, rank 0's nine file calls take 4.8 ms in its tracer, of which three fifths are the interpreter. By the next table, its 522 sums take 1.8 ms more than under `mpirun`.
+
+| four ranks, µs | Open MPI: `mpirun`, Ebbtide | MPICH: `mpiexec`, Ebbtide |
+| --- | --- | --- |
+| A sum of one number | 1.4, 4.8 | 1.2, 3.2 |
+| A halo of 1 KiB | 2.9, 4.8 | 3.9, 4.6 |
+| A halo of 32 KiB | 28, 27 | 29, 21 |
+| All to all, 512 KiB | 630, 850 | 640, 670 |
+
+We took the first row for false sharing, since the processor fetches cache lines in pairs. A reader that shows its ring's tail only every 8 KiB took MPICH's sum to 3.0, and moving the core's clock away from the writers' lines to 2.8.
+Both were dropped: they would gain OpenFOAM under half a percent, and touch the rule that wakes a writer. The rest is spread over the two misses of a send, the clocks and the lock, with no part above a sixth.
+
 ## Left
 
 | idea | why not |

@@ -77,6 +77,22 @@ And the rule that excuses a lone interrupt took 0.5 ms of work between two runs 
 **Not covered:** a loop that takes over 2 µs between polls only yields, and counts as computing. One that reads another rank's window sleeps only while that rank is outside MPI.
 A wait that outlasts the bound polls for the rest of its length. Under MPICH, a loop of atomics on the rank's own window counts as computing from then on, so it is never called a stall.
 
+## Polling without yields
+
+In newer kernels a yield forfeits the rest of the thread's slice, which is up to 20 ms here. And a rank that has yielded stays queued where it is, while one that sleeps may be woken on an idle CPU. So we expected yields to cost idle time. **They do not.**
+
+Two jobs, each in its own control group, shared four CPUs of a busy Xeon VM under Linux 7.3. Cells are the share of the CPUs that went to computing, in two runs of 2 s.
+
+| ranks of a job; spell; machines | yield for 30 µs, as now | poll for 30 µs with no yield | sleep at once |
+| --- | --- | --- | --- |
+| 6; 0.3 ms; 1 | 0.76, 0.76 | 0.73, 0.70 | 0.76, 0.72 |
+| 4; 1 ms; 1 | 0.74, 0.75 | 0.76, 0.77 | 0.76, 0.78 |
+| 6; 5 ms; 1 | 0.89, 0.90 | 0.89, 0.89 | 0.89, 0.91 |
+| 6; 5 ms; 3 | 0.90, 0.90 | 0.89, 0.89 | 0.90, 0.91 |
+
+So the yields stay. Jobs of unequal weights were not tried. Over three machines, all that is neither computing nor idle, with TCP and the cipher, is 0.023 of the CPUs at spells of 5 ms, and 0 to 0.013 at 30 ms.
+The fleet's jobs that lend have spells of 50 ms or more.
+
 ## What is left is in the kernel
 
 Traces of the scheduler showed a CPU idle *while a rank was queued on another* for 7% of all core time with LAMMPS, 4 to 8% with steps of 5 ms, and 8 to 15% with steps of 0.3 ms. That is more than the whole library costs.
