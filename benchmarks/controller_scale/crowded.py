@@ -159,7 +159,7 @@ class Crowded:
     def _steps(self, killed_at: float, back: dict[str, float]) -> dict[str, list[float]]:
         """When the jobs that were hit passed each step of their recovery. A step counts once it is recorded."""
         steps: dict[str, dict[str, float]] = {name: {} for name in STEPS.values()}
-        for note in leaders_notes(self._cluster.directory.parent, *STEPS):
+        for note in leaders_notes(self._cluster.directory.with_name("history"), *STEPS):
             if note["t"] > killed_at and note["job"] in back:
                 steps[STEPS[note["e"]]].setdefault(note["job"], note["t"])
         times = {name: list(at.values()) for name, at in (steps | {"iterating": back}).items() if at}

@@ -115,16 +115,16 @@ def machineless_cluster(
             stop_all(cluster.services("controller"))
 
 
-def leaders_notes(folder: Path, *events: str) -> Iterator[dict[str, Any]]:
-    """The controllers' notes of these kinds, from the history in `folder`."""
+def leaders_notes(history: Path, *events: str) -> Iterator[dict[str, Any]]:
+    """The controllers' notes of these kinds."""
     starts = tuple(b'{"e":"%s"' % event.encode() for event in events)
-    for path in (folder / "history").glob("controller-*"):
+    for path in history.glob("controller-*"):
         yield from (json.loads(line) for line in path.read_bytes().split(b"\n")[:-1] if line.startswith(starts))
 
 
 def slowest_pass_ms(folder: Path) -> int:
     """By the wall, with its grants and all that ran between its slices."""
-    return round(1e3 * max(note["wall_s"] for note in leaders_notes(folder, "slowest_pass")))
+    return round(1e3 * max(note["wall_s"] for note in leaders_notes(folder / "history", "slowest_pass")))
 
 
 def parse_metrics(text: str) -> dict[str, float]:

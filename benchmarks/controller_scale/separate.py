@@ -1,17 +1,23 @@
-"""Replays Python jobs and MPI programs, with faults, on a cluster whose machines are separate hosts of one core.
+"""Replays Python jobs and MPI programs on separate hosts of one core, through a stampede, a wave and a lost leader.
 
     python -m benchmarks.controller_scale.separate --cluster /var/lib/ebbtide --directory results
 
-The cluster must be up and idle, with `history`, a simulated cloud of 16 slots a machine, and its leader on this host.
-Its quota sets the number of jobs: 400 for 975 machines. One core stands in for sixteen, so compute is sleep, state is
-small, an iteration takes seconds, and a worker has at most four ranks. A program keeps a whole slot for each rank.
+The cluster must be up and idle, with `history`, a simulated cloud of 16 slots a machine that sells spot machines, and
+its leader on this host. Its quota sets the number of jobs: 400 for 975 machines. All jobs' work leaps at about the same
+time. While it is high, some of the machines get two minutes' notice, and the leader is killed amid the moves.
 
-It prints its progress, then the summary as one line of JSON, and exits with 1 if the summary lists anything as broken.
+One core stands in for sixteen, so compute is sleep, state is small, and an iteration takes seconds. The bill means
+nothing. A Python job's sleeps take turns on the slots, and a program keeps a whole slot for each rank. So agents report
+both as load, and the run checks that they do.
+
+It prints its progress, then the summary as one line of JSON, and a verdict. It exits with 1 unless that is clean.
 
     late                by the yardstick: the iterations took over 1.10 times their stated costs, and 30 s for each hit
     late_by_own_clock   by Ebbtide's verdict, which also counts the start and the end, and excuses no fault
+    load_over_stated    the busy slots that agents reported, over those that the jobs' sleeps stand for
 """
 
+import argparse
 import contextlib
 import json
 import math
@@ -21,6 +27,7 @@ import threading
 import time
 from collections import Counter
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -28,8 +35,10 @@ import numpy as np
 from benchmarks import yardstick
 from benchmarks.common import make_parser
 from benchmarks.controller_scale import ring
-from benchmarks.controller_scale.rig import Figures, parse_metrics
+from benchmarks.controller_scale.rig import Figures, ask_cloud, leaders_notes, parse_metrics
 from ebbtide.client import ClientError
+from ebbtide.cloud.simulated.messages import Reclaim
+from ebbtide.cloud.spec import Wave
 from ebbtide.cluster import Cluster, ClusterError, attach
 from ebbtide.lab.replay.driver import Progress
 from ebbtide.lab.replay.run import replay
@@ -41,60 +50,78 @@ SLOTS, SMALLEST, LARGEST, MOST_RANKS_A_WORKER = 16, 8, 120, 4
 JOBS_A_MACHINE = 400 / 975
 SKEW = 1.3  # towards small jobs, so that the fixed sizes fill nine tenths of the quota
 ARRIVALS_S = 60.0  # at 400 jobs
+SERIAL_PARTS = 0.01, 0.15, 0.3, 0.45  # of a calm iteration
+STAMPEDE, WAVE, STAMPEDE_END = 0.25, 0.45, 0.7  # as parts of the shortest job's time
+LEADER_DIES_S = 10  # after the wave's notice
+LEAST_LOAD = 0.9  # of the stated load, or the pool has looked idle
 SHOW_EVERY_S = 15.0
 MOST_NAMED = 10
 
 
-def make_workload(
-    cloud: Cloud, jobs: int, job_s: list[float], iteration_s: list[float], ranks: int, seed: int
-) -> Workload:
-    """Each job's load steps up or down twice. The faults fall while all jobs run."""
-    draw, arrivals_s = random.Random(seed), ARRIVALS_S * jobs / 400
+class Timetable(NamedTuple):
+    """The workload's seconds at which things happen. All jobs run from `running_s` until the stampede is over."""
+
+    running_s: float
+    shortest_s: float
+
+    def at(self, part: float) -> int:
+        return round(self.running_s + part * self.shortest_s)
+
+
+def make_job(name: str, workers: int, given: argparse.Namespace, times: Timetable, draw: random.Random) -> Job:
+    """Its work leaps for the stampede. It has spare ranks if those would not be too many."""
+    ranks = workers * max(1, min(given.ranks_per_worker, LARGEST // workers))
+    hot = Hot(0.1, 2) if draw.random() < 0.25 else None
+    # The parallel seconds of the busiest worker, which a hot spot makes longer than the mean.
+    busiest = hot.factor / (1 + hot.fraction * (hot.factor - 1)) if hot else 1
+    (calm_s, heavy_s), boot_s = given.iteration_s, given.boot_s[1]
+    submit_s, serial_s = draw.uniform(0, times.running_s - boot_s), draw.choice(SERIAL_PARTS) * calm_s
+    steps_s = np.array([times.at(STAMPEDE), times.at(STAMPEDE_END)]) - submit_s - boot_s
+    work_s, iterations = [], 0
+    for lasts_s, step_s in zip(
+        np.diff([0, *steps_s, draw.uniform(*given.job_s)]), [calm_s, heavy_s, calm_s], strict=True
+    ):
+        first, iterations = iterations, iterations + max(math.ceil(lasts_s / step_s), 1)
+        work_s += [(at, round((step_s - serial_s) * workers / busiest, 3)) for at in (first, iterations - 1)]
+    return Job(
+        name=name,
+        kind=draw.choice(["stencil", "relaxation", "sweep"]),
+        submit_s=round(submit_s, 1),
+        workers=workers,
+        min_workers=math.ceil(ranks / MOST_RANKS_A_WORKER),
+        max_workers=ranks,
+        iterations=iterations,
+        blocks=ranks,
+        block_bytes=4096,
+        work_s=work_s,
+        serial_s=round(serial_s, 3),
+        hot=hot,
+        noise=Noise(draw.choice([0, 0.03, 0.1]), 0.8, draw.choice([0, 0.05])),
+    )
+
+
+def make_workload(cloud: Cloud, given: argparse.Namespace, times: Timetable) -> Workload:
+    draw, jobs, count = random.Random(given.seed), given.jobs, math.ceil(cloud.quota / 200)
     sizes = [round(SMALLEST * (LARGEST / SMALLEST) ** (((at + 0.5) / jobs) ** SKEW)) for at in range(jobs)]
     draw.shuffle(sizes)
-    made = []
-    for number, workers in enumerate(sizes):
-        workers = min(workers, cloud.quota * SLOTS // 2)
-        hot = Hot(0.1, 2) if draw.random() < 0.25 else None
-        # The parallel seconds of the busiest worker, which a hot spot makes longer than the mean.
-        busiest = hot.factor / (1 + hot.fraction * (hot.factor - 1)) if hot else 1
-        length_s, serial_s = draw.uniform(*job_s), draw.choice([0.02, 0.05, 0.2, 0.45])
-        work_s, iterations = [], 0
-        for part in np.diff([0, draw.uniform(0.2, 0.45), draw.uniform(0.55, 0.8), 1]):
-            step_s = draw.uniform(*iteration_s)
-            first, iterations = iterations, iterations + math.ceil(part * length_s / step_s)
-            work_s += [(at, round((step_s - serial_s) * workers / busiest, 3)) for at in (first, iterations - 1)]
-        made.append(
-            Job(
-                name=f"job-{number}",
-                kind=draw.choice(["stencil", "relaxation", "sweep"]),
-                submit_s=round(draw.uniform(0, arrivals_s), 1),
-                workers=workers,
-                min_workers=math.ceil(workers * ranks / MOST_RANKS_A_WORKER),
-                max_workers=min(workers * ranks, LARGEST),
-                iterations=iterations,
-                blocks=workers * ranks,
-                block_bytes=4096,
-                work_s=work_s,
-                serial_s=serial_s,
-                hot=hot,
-                noise=Noise(draw.choice([0, 0.03, 0.1]), 0.8, draw.choice([0, 0.05])),
-            )
-        )
-    running_s, count = arrivals_s + cloud.boot_s[1], math.ceil(cloud.quota / 200)
-    faults = [
-        Fault(round(running_s + 0.25 * job_s[0]), "kill_worker", count),
-        Fault(round(running_s + 0.4 * job_s[0]), "kill_controller", for_s=60),
-        Fault(round(running_s + 0.4 * job_s[0]) + 20, "kill_machine", count),
-        Fault(round(running_s + 0.6 * job_s[0]), "isolate_machine", math.ceil(count / 3), for_s=30),
-    ]
-    return Workload("separate", seed, cloud, made, faults)
+    most = cloud.quota * SLOTS // 2
+    made = [make_job(f"job-{number}", min(size, most), given, times, draw) for number, size in enumerate(sizes)]
+    faults = [Fault(times.at(WAVE) + LEADER_DIES_S, "kill_controller", for_s=60)]
+    if given.crashes:
+        faults += [
+            Fault(times.at(0.1), "kill_worker", count),
+            Fault(faults[0].at_s + 20, "kill_machine", count),
+            Fault(times.at(STAMPEDE_END), "isolate_machine", math.ceil(count / 3), for_s=30),
+        ]
+    return Workload("separate", given.seed, cloud, made, faults)
 
 
 class Watcher:
-    """Prints what the leader says of the jobs, and cancels those that outlast the time limit."""
+    """Prints what the leader says of the jobs, starts the wave, and cancels jobs that outlast the time limit."""
 
-    def __init__(self, cluster: Cluster, limit_s: float, spares: int) -> None:
+    def __init__(self, cluster: Cluster, limit_s: float, spares: int, wave: Wave, wave_s: float) -> None:
+        self.busy_s = 0.0  # the slot-seconds that agents have reported as busy
+        self._cluster, self._wave, self._wave_s, self._looked_s = cluster, wave, wave_s, 0.0
         self.progress = Progress("running", 0, 0, 0, 0, 0, 0, 0, 0, 0)
         self.most_running = self.most_machines = 0
         self.status_s: list[float] = []
@@ -108,6 +135,10 @@ class Watcher:
     def note(self, progress: Progress) -> None:
         if progress.phase != self.progress.phase:
             print(f"{progress.now_s:4.0f} s {progress.phase}", flush=True)
+        if progress.now_s >= self._wave_s:
+            print(f"{progress.now_s:4.0f} s the wave", flush=True)
+            self._wave_s, reclaim = math.inf, Reclaim(self._wave)
+            threading.Thread(target=ask_cloud, args=(self._cluster, lambda cloud: cloud.strike(reclaim))).start()
         self.progress = progress
         self.most_running = max(self.most_running, progress.running)
         self.most_machines = max(self.most_machines, progress.machines)
@@ -124,7 +155,9 @@ class Watcher:
                 print(f"{self.progress.now_s:4.0f} s {error}", flush=True)
 
     def _look(self, progress: Progress) -> None:
-        jobs, metrics = self.jobs(), parse_metrics(self._client.metrics())
+        jobs, metrics, fleet = self.jobs(), parse_metrics(self._client.metrics()), self._client.fleet(limit=0)
+        self.busy_s += fleet.slots_busy * (progress.now_s - self._looked_s)
+        self._looked_s = progress.now_s
         if jobs:
             began = time.monotonic()
             self._client.job(random.choice(jobs).id)
@@ -136,7 +169,9 @@ class Watcher:
             print(f"       {job.name}: {job.late}")
         counts = Counter(job.state for job in jobs) | Counter(
             machines=progress.machines,
+            draining=fleet.draining,
             workers=progress.workers,
+            busy_slots=round(fleet.slots_busy),
             unsaved=sum(job.state == "running" and job.saved is None for job in jobs),
             sharing=sum(job.claim is not None for job in jobs),
             resizes=sum(job.resizes for job in jobs),
@@ -154,7 +189,9 @@ class Watcher:
                 self._client.cancel(job.id)
 
 
-def summarise(workload: Workload, report: WorkloadReport, jobs: list[JobSummary], watcher: Watcher) -> Figures:
+def summarise(
+    workload: Workload, report: WorkloadReport, jobs: list[JobSummary], watcher: Watcher, reclaimed: int
+) -> Figures:
     stated, outcome = json.loads(msgspec.json.encode(workload)), json.loads(msgspec.json.encode(report))
     references = {job["name"]: yardstick.reference(job, workload.seed) for job in stated["jobs"]}
     bills, audit = yardstick.bills(stated, references), report.details["audit"]
@@ -162,10 +199,15 @@ def summarise(workload: Workload, report: WorkloadReport, jobs: list[JobSummary]
     done = [job for job in report.jobs if job.finished_s is not None]
     stretches = {job.name: (job.finished_s - job.started_s) / references[job.name].fixed_s for job in done}
     hit, late = {job.name for job in report.jobs if job.faults_hit}, [job for job in jobs if job.late]
-    lines = (
-        line for path in Path(report.details["history"]).glob("controller-*") for line in path.read_bytes().splitlines()
-    )
-    slowest_s = [json.loads(line)["wall_s"] for line in lines if b'"slowest_pass"' in line]
+    slowest_s = [note["wall_s"] for note in leaders_notes(Path(report.details["history"]), "slowest_pass")]
+    load = watcher.busy_s / sum(reference.busy_s for reference in references.values())
+    amiss = {
+        "late_by_own_clock": len(late),
+        "audit": 0 if report.audit_ok else len(audit["complaints"]) or 1,
+        "hosts_without_history": len(report.details["hosts_without_history"]),
+        "no_wave": not reclaimed,
+        "looked_idle": load < LEAST_LOAD,
+    }
     figures = {
         "jobs": len(report.jobs),
         "programs": sum(job.details.get("program", False) for job in report.jobs),
@@ -173,7 +215,7 @@ def summarise(workload: Workload, report: WorkloadReport, jobs: list[JobSummary]
         "most_running": watcher.most_running,
         "most_machines": watcher.most_machines,
         "right": sum(job.answer_ok is True for job in report.jobs),
-        "broken": score["broken"] | ({} if report.audit_ok else {"audit": len(audit["complaints"])}),
+        "broken": score["broken"] | {what: int(count) for what, count in amiss.items() if count},
         "late": score["broken"].get("late", 0),
         "late_by_own_clock": len(late),
         "late_by_own_clock_and_not_hit": sum(job.name not in hit for job in late),
@@ -181,6 +223,8 @@ def summarise(workload: Workload, report: WorkloadReport, jobs: list[JobSummary]
         "stretch_if_not_hit_p50_p99_max": _spread([value for name, value in stretches.items() if name not in hit]),
         "whole_time_over_stated_p50_p99_max": _spread([job.time_s / references[job.name].fixed_s for job in jobs]),
         "faults": Counter(fault["what"] for fault in report.details["faults"]),
+        "reclaimed": reclaimed,
+        "load_over_stated": round(load, 2),
         "jobs_hit": len(hit),
         "rollbacks": sum(job.rollbacks for job in report.jobs),
         "resizes": sum(len(job.resizes) for job in report.jobs),
@@ -207,37 +251,45 @@ def main() -> None:
     parser.add_argument("--directory", type=Path, required=True, help="for the workload, the report and the summary")
     parser.add_argument("--jobs", type=int, help="by default, in proportion to the quota")
     parser.add_argument("--job-s", type=float, nargs=2, default=[480, 560], help="the shortest and longest job")
-    parser.add_argument("--iteration-s", type=float, nargs=2, default=[3, 5], help="the shortest and longest")
-    parser.add_argument("--ranks-per-worker", type=int, choices=range(1, MOST_RANKS_A_WORKER + 1), default=1)
+    parser.add_argument("--iteration-s", type=float, nargs=2, default=[2.5, 5], help="when calm, and in the stampede")
+    parser.add_argument("--ranks-per-worker", type=int, choices=range(1, MOST_RANKS_A_WORKER + 1), default=2)
     parser.add_argument("--programs", type=float, default=0.5, help="the share of the jobs that are MPI programs")
     parser.add_argument("--ring", type=Path, help="ring.c, built elsewhere for a host with no compiler")
     parser.add_argument(
         "--limit-s", type=float, default=math.inf, help="jobs that have not ended by then are cancelled"
     )
     parser.add_argument("--spares", type=int, help="machines, until a job ends; by default, as many as will be lost")
+    parser.add_argument("--wave", type=float, default=0.05, help="the share of the spot machines that get notice")
+    parser.add_argument("--crashes", action="store_true", help="also kill workers and machines, and cut machines off")
     parser.add_argument("--seed", type=int, default=1)
     given = parser.parse_args()
     with contextlib.suppress(KeyboardInterrupt):
         cluster = attach(given.cluster)
         terms = cluster.config.cloud
-        cloud = Cloud(SLOTS, terms.boot_s, [(0, terms.quota)])
-        count = given.jobs or math.ceil(terms.quota * JOBS_A_MACHINE - 0.5)
-        workload = make_workload(cloud, count, given.job_s, given.iteration_s, given.ranks_per_worker, given.seed)
+        if not any(offer.spot for offer in terms.offers):
+            raise ClusterError("a wave needs spot machines: give the cluster's file `cloud.offers` with `spot = true`")
+        count = given.jobs = given.jobs or math.ceil(terms.quota * JOBS_A_MACHINE - 0.5)
+        given.boot_s, times = terms.boot_s, Timetable(ARRIVALS_S * count / 400 + terms.boot_s[1], given.job_s[0])
+        workload = make_workload(Cloud(SLOTS, terms.boot_s, [(0, terms.quota)]), given, times)
         given.directory.mkdir(parents=True, exist_ok=True)
         save(workload, given.directory / "workload.json")
         lost = sum(fault.count for fault in workload.faults if fault.what.endswith("_machine"))
         spares = lost if given.spares is None else given.spares
         print(f"{count} jobs, of {sum(job.workers for job in workload.jobs)} workers; {spares} spares", flush=True)
-        watcher = Watcher(cluster, given.limit_s, spares)
+        watcher = Watcher(cluster, given.limit_s, spares, Wave(share=given.wave), times.at(WAVE))
         forms = {"programs": given.programs, "ranks_per_worker": given.ranks_per_worker}
         forms["sleeper"] = ring.Ring(given.ring or ring.build(given.directory), given.seed)
         report = replay(workload, "adaptive", cluster=cluster, on_progress=watcher.note, **forms)
         write(report, given.directory / "report.json")
         jobs = watcher.jobs()
         (given.directory / "jobs.json").write_bytes(msgspec.json.encode(jobs))
-        figures = summarise(workload, report, jobs, watcher)
+        machines = ask_cloud(cluster, lambda cloud: cloud.statement()).machines[-report.details["machines"] :]
+        figures = summarise(workload, report, jobs, watcher, sum(machine.is_reclaimed for machine in machines))
         (given.directory / "summary.json").write_text(json.dumps(figures, indent=1))
         print(json.dumps(figures), flush=True)
+        print(
+            f"NOT CLEAN: {figures['broken']}" if figures["broken"] else "CLEAN: none late or leaked, and a clean audit"
+        )
         sys.exit(bool(figures["broken"]))
     sys.exit("interrupted; the jobs were cancelled")
 
