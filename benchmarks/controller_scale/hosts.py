@@ -1,20 +1,25 @@
 """Hosts of the simulated cloud whose machines are stand-ins, and what those machines observe."""
 
 import asyncio
+import contextlib
 import math
 import time
+from collections.abc import Callable, Iterator
 from multiprocessing.connection import Connection
+from pathlib import Path
 
 import msgspec
 import uvloop
 from msgspec import Struct
 
+from benchmarks.controller_scale.rig import SLOTS, child_process, machineless_cluster
 from ebbtide.base.job_ids import plain_id
 from ebbtide.base.linux import raise_file_limit
 from ebbtide.cloud.provider import Instance
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cloud.simulated.client import open_session
 from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cluster import Cluster
 from ebbtide.transport.handshake import VERSION
 from tests.control.crowd import Crowd
 
@@ -60,6 +65,16 @@ class Observations(Struct):
                 outages[-1][1] = now
             elif not was_out and job not in whole:
                 outages.append([now, math.inf])
+
+
+@contextlib.contextmanager
+def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Cluster, Callable[..., Observations]]]:
+    """A replicated cluster whose machines are stand-ins, and the `fetch` of their host."""
+    with (
+        machineless_cluster(folder, cap, speed, SLOTS) as (cluster, cloud, controllers),
+        child_process(run_host, cloud, controllers, SLOTS, 2 * cap) as fetch_observed,
+    ):
+        yield cluster, fetch_observed
 
 
 def run_host(cloud: SimulatedSpec, controllers: list[str], slots: int, room: int, pipe: Connection) -> None:

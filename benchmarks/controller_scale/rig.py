@@ -15,7 +15,6 @@ from typing import Any, TypeVar
 import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.controller_scale.hosts import Observations, run_host
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.settings import HostSettings
 from ebbtide.cloud.spec import SimulatedSpec
@@ -78,16 +77,6 @@ def run_watcher(directory: Path, jobs: list[str], pipe: Connection) -> None:
         if pipe.poll(STATUS_EVERY_S):
             pipe.recv()
             pipe.send(list(calls))
-
-
-@contextlib.contextmanager
-def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Cluster, Callable[..., Observations]]]:
-    """A replicated cluster whose machines are stand-ins, and the `fetch` of their host."""
-    with (
-        machineless_cluster(folder, cap, speed, SLOTS) as (cluster, cloud, controllers),
-        child_process(run_host, cloud, controllers, SLOTS, 2 * cap) as fetch_observed,
-    ):
-        yield cluster, fetch_observed
 
 
 @contextlib.contextmanager

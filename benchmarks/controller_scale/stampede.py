@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.common import WAIT_S, percentiles, until
-from benchmarks.controller_scale.hosts import Observations
+from benchmarks.controller_scale.hosts import Observations, stand_in_cluster
 from benchmarks.controller_scale.rig import (
     BOOT_S,
     MOST,
@@ -30,7 +30,6 @@ from benchmarks.controller_scale.rig import (
     child_process,
     run_watcher,
     slowest_pass_ms,
-    stand_in_cluster,
 )
 from ebbtide.cloud.simulated import messages as m
 from ebbtide.cluster import Cluster
