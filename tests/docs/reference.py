@@ -87,14 +87,15 @@ def keys(struct, path=()):
     for field in msgspec.inspect.type_info(struct).fields:
         if inner := tables_in(field.type):
             is_by_name = isinstance(field.type, msgspec.inspect.DictType)
-            tables.append((inner[0], (*path, field.name + '."NAME"' * is_by_name)))
+            is_list = isinstance(field.type, msgspec.inspect.CollectionType)
+            tables.append((inner[0], (*path, field.name + '."NAME"' * is_by_name), 1 + is_list))
         elif not (len(path) > 1 and field.name in COPIED_FROM_CLOUD):
             has_default = field.default not in (msgspec.NODEFAULT, None, "", ())
             default = has_default and re.sub(r"\.0(?=$|[,\]])", "", json.dumps(msgspec.to_builtins(field.default)))
             shown = f"`{field.name}={default}`" if default else f"`{field.name}`"
             yield f"- {shown}{' (required)' * field.required} {comment(struct, field.name)}"
-    for table, name in tables:
-        yield f"\n### `[{'.'.join(name)}]`\n"
+    for table, name, brackets in tables:
+        yield f"\n### `{'[' * brackets}{'.'.join(name)}{']' * brackets}`\n"
         yield from keys(table, name)
 
 
