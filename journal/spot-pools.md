@@ -47,6 +47,9 @@ On-demand is bought when a waiting job is new, recovering, pinned, on a machine 
 
 Our first rule moved only jobs with the slack for a pause. The first live run never returned: its job was late, and so would have paid three times the price for ever. It now follows the rule of every other move that saves money, which allows a late job one in a hundred pauses.
 
+While spot stayed out, that rule drained on-demand machines whenever the pool could just do without them, which took away the gap between the two thresholds: a pool that should have kept 4 and then 2 machines kept 3 and 1.
+A machine is now drained only if a spot one has been launched after it.
+
 Two more faults came from the first tests. Rejections were forgotten at the end of each round, so the second round bought on-demand. And a refused spot offer rested for five minutes, so a returning pool piled onto whichever answered first.
 
 ## Warnings, and when to move

@@ -148,6 +148,20 @@ def test_nothing_is_bought_for_a_job_that_cannot_or_should_not_move(why):
     assert bought(pool) == [DEAR]
 
 
+def test_while_spot_is_out_the_pool_keeps_its_headroom_and_still_shrinks():
+    def sizes(pool):
+        jobs = [pool.lend(name, 24, 16) for name in "xy"]
+        for cores in 16, 11.5, 4:
+            for job in jobs:
+                job.share(cores)
+            pool.run(2 * KEPT_S)
+            yield len(pool.cloud.running)
+
+    dry = pool_of(A, DEAR)
+    dry.inventory.dry_until[A] = FOR_EVER
+    assert list(sizes(dry)) == list(sizes(pool_of(DEAR))) == [4, 4, 2]
+
+
 def test_a_late_job_returns_too_once_a_move_is_a_small_part_of_its_time():
     pool = pool_of(A, DEAR)
     pool.inventory.dry_until[A] = 100

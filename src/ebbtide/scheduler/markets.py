@@ -55,19 +55,32 @@ def to_replace(supply: Supply, jobs: Sequence[Demand], can_afford_move: Callable
         return []
     # A machine of an earlier release has no offer on record, and may well be a spot one.
     dear = [m for m in supply.up.values() if m.offer.slots and not m.offer.spot and supply.now - m.launched_at > KEPT_S]
-    staying = {m for d in jobs if dear and (d.immovable or not can_afford_move(d)) for m in d.held}
-    return [machine for machine in dear if machine.id not in staying][: math.ceil(MOST_RETURNING * len(supply.up))]
+    kinds = {m.arithmetic for m in dear}
+    askable = {kind for kind in kinds if _may_ask_for_spot(supply, Wish(arithmetic=kind, is_pressing=False))}
+    spot_at, staying = (
+        last_spot_at(supply),
+        {m for d in jobs if dear and (d.immovable or not can_afford_move(d)) for m in d.held},
+    )
+    dear = [m for m in dear if m.id not in staying and (m.launched_at < spot_at or m.arithmetic in askable)]
+    return dear[: math.ceil(MOST_RETURNING * len(supply.up))]
+
+
+def last_spot_at(supply: Supply) -> float:
+    """An on-demand machine that is younger than every spot one has had none come in its place."""
+    return max((m.launched_at for m in (*supply.up.values(), *supply.booting) if m.offer.spot), default=-math.inf)
+
+
+def _may_ask_for_spot(supply: Supply, wish: Wish) -> bool:
+    chooser = supply.ledger.chooser
+    return not supply.is_full and supply.now - chooser.gave_up_at >= RETRY_S and chooser.has_spot_for(wish)
 
 
 def wish_to_return(supply: Supply, match: Match, machine: Machine, slots: float, wanted: float) -> Wish | None:
     """For spot machines like this one, if it is time to ask for any."""
-    chooser = supply.ledger.chooser
-    if slots <= 0 or supply.is_full or supply.now - chooser.gave_up_at < RETRY_S:
-        return None
     width = max((d.width for d in match.jobs if machine.id in d.held), default=1)
     wish = wish_of(supply, match, (), slots, wanted)
     wish = structs.replace(wish, width=width, arithmetic=machine.arithmetic, is_pressing=False, is_optional=True)
-    return wish if chooser.has_spot_for(wish) else None
+    return wish if _may_ask_for_spot(supply, wish) else None
 
 
 def order(plan: Plan, supply: Supply, wish: Wish) -> None:

@@ -12,7 +12,7 @@ from ebbtide.autoscale.thresholds import LOWER_PART
 from ebbtide.scheduler.admit_arithmetic import Match
 from ebbtide.scheduler.fit import pack
 from ebbtide.scheduler.ledger_records import Machine
-from ebbtide.scheduler.markets import RETURNED_REASON, order, wish_of, wish_to_return
+from ebbtide.scheduler.markets import RETURNED_REASON, last_spot_at, order, wish_of, wish_to_return
 from ebbtide.scheduler.occupancy import Occupancy
 from ebbtide.scheduler.plan import ROUNDING, Plan, Stage
 from ebbtide.scheduler.supply import Supply, slots_of
@@ -174,11 +174,13 @@ class Provisioner:
         idle, dear = -need.missing() - leaving, [m for m in need.dear if m.id not in plan.leaving]
         if need.match.mixed:
             idle = need.match.idle - leaving + supply.coming
-        for machine in list(dear):
-            if machine.slots <= idle - supply.coming and machine.id not in need.match.needed:
+        spot_at = last_spot_at(supply)
+        for machine in [m for m in dear if m.launched_at < spot_at and m.id not in need.match.needed]:
+            if machine.slots <= idle - supply.coming:
                 plan.drain[machine.id], idle = RETURNED_REASON, idle - machine.slots
                 dear.remove(machine)
-        if dear and (wish := wish_to_return(supply, need.match, dear[0], slots_of(dear) - idle, need.wanted)):
+        slots = max(slots_of(dear) - idle, not supply.coming and any(m.launched_at > spot_at for m in dear))
+        if dear and slots > 0 and (wish := wish_to_return(supply, need.match, dear[0], slots, need.wanted)):
             order(plan, supply, wish)
             plan.launch_reason = f"{slots_of(dear)} on-demand slots could return to spot"
 
