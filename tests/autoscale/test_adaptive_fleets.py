@@ -72,12 +72,7 @@ def stretches_in_a_drought(others, charges=None, cliff=2000):
     return pressed.pop("first"), pressed
 
 
-def test_a_leap_in_a_mild_drought_makes_no_job_late():
-    first, neighbours = stretches_in_a_drought(4)
-    assert max(first, *neighbours.values()) <= 1.10
-
-
-@pytest.mark.parametrize("world", [(8,), (4, LIGHT_RANKS, 1500)], ids=["usual ranks", "light ranks"])
+@pytest.mark.parametrize("world", [(4,), (8,), (4, LIGHT_RANKS, 1500)], ids=["few", "usual ranks", "light ranks"])
 def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late_and_does_not_starve(world):
     first, neighbours = stretches_in_a_drought(*world)
     assert 1.10 < first < 1.5 and max(neighbours.values()) <= 1.10

@@ -5,7 +5,7 @@ from functools import partial
 import pytest
 from msgspec import structs
 
-from ebbtide.autoscale.priority import AMPLE_S, CATCH_UP_S, HOPELESS_S, counted_slack_s, weights
+from ebbtide.autoscale.priority import AMPLE_S, CATCH_UP_S, HOPELESS_S, MODEST_S, CountedSlack, weights
 from ebbtide.model.performance import PerformanceModel
 from ebbtide.protocol import peer
 from ebbtide.protocol.control import Directive
@@ -67,10 +67,17 @@ def test_a_job_that_stays_late_leaves_a_quarter_to_one_that_has_no_slack_left():
 
 
 def test_a_job_that_is_far_behind_counts_as_one_with_no_slack():
-    assert list(map(counted_slack_s, (5, -5, -HOPELESS_S, -1e4))) == [5, -5, -HOPELESS_S, 0]
+    assert [CountedSlack().count(slack_s, 0) for slack_s in (5, -5, -HOPELESS_S, -1e4)] == [5, -5, -HOPELESS_S, 0]
 
 
-def test_a_job_that_yields_counts_as_having_ample_slack(heard, monkeypatch):
+def test_a_job_that_yields_counts_as_having_some_slack(heard, monkeypatch):
     monkeypatch.setattr("tests.runtime.stage.Directive", partial(Directive, yields=True))
     Stage(Ring(2, 10**9), 2, shares=True).run_to(3)
-    assert heard[-1].slack_s == pytest.approx(AMPLE_S)
+    assert heard[-1].slack_s == pytest.approx(MODEST_S)
+
+
+@pytest.mark.parametrize(("loss", "counted_s"), [(-0.1, AMPLE_S), (0, AMPLE_S), (0.5, MODEST_S)])
+def test_a_job_with_ample_slack_goes_last_until_it_crawls(loss, counted_s):
+    slack = CountedSlack()
+    counts = [slack.count(1000 - loss * second, second) for second in range(300)]
+    assert counts[-1] == pytest.approx(counted_s)

@@ -12,7 +12,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from ebbtide.autoscale.priority import counted_slack_s
+from ebbtide.autoscale.priority import CountedSlack
 from ebbtide.lab.simulate.charges import Charges
 from ebbtide.lab.simulate.machines import Layout, Machines, Need, Pace
 from ebbtide.lab.simulate.ranks import Numbers, Ranks
@@ -57,6 +57,7 @@ class VirtualJob:
         self.layout: Layout | None = None
         self.tasks: dict[int, str] = {}  # that own its ranks
         self.yields = False  # as in `Directive`
+        self._slack = CountedSlack()
         self.used_s = 0.0  # core-seconds, with those that rollbacks have wasted
         self._rebalances, self._charges, self._machines = rebalances, charges, machines
         self._ranks, self._work_s = Ranks(job, seed), Costs(job, seed).work_s.tolist()
@@ -116,7 +117,7 @@ class VirtualJob:
         cautious_s = self._bias * self.totals.fixed_s * (1 - self._charges.baseline_doubt)
         limits = self.job.limits
         slack_s = limits.stretch * cautious_s - self.elapsed_s(now)
-        return counted_slack_s(slack_s, limits.has_spare(self._ranks.count), self.yields)
+        return self._slack.count(slack_s, self.totals.wall_s, limits.has_spare(self._ranks.count), self.yields)
 
     def elapsed_s(self, now: float) -> float:
         return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s

@@ -1,6 +1,6 @@
 """The state of one attempt, which all the parts of its coordinator share."""
 
-from ebbtide.autoscale.priority import counted_slack_s
+from ebbtide.autoscale.priority import CountedSlack
 from ebbtide.job.spec import CheckpointRef, Ending, JobSpec
 from ebbtide.model.lateness import cautious_slack_s
 from ebbtide.model.reference import with_reference
@@ -51,7 +51,7 @@ class Attempt:
         self.fences = Fences(spec.blocks)
         self.program = ProgramRun()
         self.meter = Meter(spec, speed)
-        self._speed = speed
+        self._speed, self._slack = speed, CountedSlack()
         self.limit = Limit()
         self.notices = Notices()
 
@@ -76,7 +76,7 @@ class Attempt:
         load = with_reference(self.meter.model.load(), directive.limits, self._speed)
         slack_s = cautious_slack_s(load, directive.limits.stretch, load.wall_s + directive.lag_s)
         has_spare_ranks = directive.limits.has_spare(self.spec.blocks)
-        return float(counted_slack_s(slack_s, has_spare_ranks, directive.yields)) / self._speed
+        return float(self._slack.count(slack_s, load.wall_s, has_spare_ranks, directive.yields)) / self._speed
 
     def is_controller_away(self, now: float) -> bool:
         return now - self.directive_heard_at > CONTROLLER_AWAY_S
