@@ -98,11 +98,12 @@ def test_a_job_that_no_host_can_start_fails_and_holds_none():
 async def events_of_a_start(monkeypatch, tmp_path, flags=0, why_no_python=None):
     """What a rank reports if its program may not be run, with its scratch folder mounted with these flags."""
     monkeypatch.setattr(os, "statvfs", lambda _: SimpleNamespace(f_flag=flags))
-    monkeypatch.setattr(resident, "why_no_python", lambda _: why_no_python)
+    monkeypatch.setattr(resident, "why_no_python", lambda *_: why_no_python)
     monkeypatch.setattr(resident, "command_for", MagicMock())
     monkeypatch.setattr(resident.Rank, "start", AsyncMock(side_effect=PermissionError(13, "Permission denied")))
     rank = MagicMock(_set_up=AsyncMock(return_value=(None, "")), _files=None, _emit=(events := []).append)
     rank._household.settings.scratch, rank._household.settings.spec.python.path = tmp_path, tmp_path / "python"
+    rank._household.settings.spec.configure_mock(environment=None, ships_python=False)
     with pytest.raises(asyncio.CancelledError):
         await resident.Resident.start(rank, None)
     return [type(event) for event in events]
