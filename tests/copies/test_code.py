@@ -164,3 +164,23 @@ def test_a_copy_on_any_number_of_machines_is_as_safe_in_a_wave_as_pairs_at_their
             of_three = (1 - share) ** 2 * (1 + 2 * share) if count % 2 else 1 - share**2
             assert odds(groups, share) >= (1 - share**2) ** (count // 2 - 1) * of_three - 1e-12, (count, share)
         assert count > 40 or odds(groups, 1 / 3) > 0.5, count
+
+
+@pytest.mark.parametrize(
+    ("lost_s", "is_tight", "gap_s"),
+    [
+        ((0.3, 0.3, 0.3), True, 25),
+        ((0.7, 0.7, 0.7), True, 50),
+        ((0.7, 0.7, 0.7), False, 25),
+        ((9.0, 9.0, 0.3), True, 25),  # the first two must find fresh memory
+        ((9.0, 9.0, 9.0), True, 100),
+    ],
+)
+def test_a_tight_jobs_copies_are_spaced_by_the_time_that_it_has_lost_to_them(lost_s, is_tight, gap_s):
+    schedule = Copies(plan=CopyPlan(between_failures_s=86400))
+    for seconds in lost_s:
+        schedule.delays.end_round(1.0, 0.5, is_tight, is_copying=False)
+        schedule.begin(0.0, {1: "a"}, keeps=True, is_saved=False, with_mapped=False)
+        schedule.delays.end_round(1.0 + seconds / 2, 0.5, is_tight, is_copying=True)  # a step takes longer
+        schedule.delays.end_round(seconds, seconds / 4, is_tight, is_copying=False)  # a program's round does less
+    assert schedule.gap_s == pytest.approx(gap_s)
