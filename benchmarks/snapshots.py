@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import os
 import statistics
+import subprocess
 import sys
 import tempfile
 import time
@@ -79,11 +80,11 @@ async def main(mode, folder):
         return rank, (await asyncio.to_thread(os.read, out, 999)).decode()
 
     os.mkdir(f"{folder}/job")
+    plain = subprocess.check_output([sys.executable, "-c", CALLS], cwd=folder, text=True)
+    print("microseconds, untraced:", plain)
     rank, printed = await start(CALLS)
     await rank.kill()
     print("microseconds:", printed)
-    if mode is Mode.UNTRACED:
-        return
 
     timed, template = Stopwatch(list), Template([sys.executable, "-c", LIBRARIES + FORK + SOLVER], ENV)
     for name, source in [("forked", template), ("executed", None)] * 5:
@@ -116,6 +117,6 @@ async def main(mode, folder):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--mode", choices=[mode.value for mode in Mode], default=this_host().mode.value)
+    parser.add_argument("--mode", choices=[Mode.NAMESPACES.value, Mode.PLAIN.value], default=this_host().mode.value)
     with tempfile.TemporaryDirectory() as scratch:
         asyncio.run(main(Mode(parser.parse_args().mode), scratch))

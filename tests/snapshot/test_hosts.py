@@ -17,7 +17,7 @@ import pytest
 
 from ebbtide.snapshot import fitness
 from ebbtide.snapshot.buffer import Buffer
-from ebbtide.snapshot.errors import CannotGoOn, Unfit, Unsavable
+from ebbtide.snapshot.errors import CannotGoOn, Unfit
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from tests.snapshot.hosts import DOCKER, Host
@@ -27,18 +27,13 @@ TRACED = [Mode.NAMESPACES, Mode.PLAIN]
 UNSHARE = ("unshare", "--fork") if not os.geteuid() else ("unshare", "--fork", "--map-current-user", "--keep-caps")
 
 
-async def run_untraced():
-    async with Run("/bin/sh", "-c", 'echo ready; until [ -e "$GATE" ]; do sleep 0.01; done; echo done') as run:
-        await run.until_printed()
-        with pytest.raises(Unsavable) as refusal:
-            await run.checkpoint()
-        return this_host().mode, str(refusal.value), await run.finish()
+async def mode_and_why():
+    return this_host().mode, this_host().why
 
 
-def test_without_ptrace_a_rank_runs_unmoved_and_says_why():
-    mode, why, output = Host(False, {"ptrace": errno.EPERM}).run(run_untraced)
-    assert (mode, output) == (Mode.UNTRACED, "done")
-    assert "allows no tracing" in why and "ptrace: Operation not permitted" in why
+def test_without_ptrace_a_host_is_untraced_and_says_why():
+    mode, why = Host(False, {"ptrace": errno.EPERM}).run(mode_and_why)
+    assert mode is Mode.UNTRACED and "allows no tracing" in why and "ptrace: Operation not permitted" in why
 
 
 def test_on_another_processor_ranks_are_untraced(monkeypatch):

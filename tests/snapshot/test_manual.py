@@ -33,5 +33,5 @@ def test_the_table_names_only_real_calls_and_each_once():
 
 def test_each_refusal_has_a_case():
     # These take more than one program.
-    elsewhere = {"UNTRACED", "SHARED_DELETED_FILE", "BUSY", "UNHASHED", "UNREADABLE", "UNRESTORABLE"}
+    elsewhere = {"SHARED_DELETED_FILE", "BUSY", "UNHASHED", "UNREADABLE", "UNRESTORABLE"}
     assert {outcome for _, *both in CASES for outcome in both} - {"RESTORED"} | elsewhere == set(Refusal.__members__)

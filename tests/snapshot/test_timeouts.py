@@ -50,7 +50,7 @@ async def test_a_save_does_not_restart_a_timeout_that_was_set_through_another_de
 
 
 def interrupted_call(run):
-    return run.rank._tracer().tree.tasks[run.rank.pid].unfinished
+    return run.rank._tree.tasks[run.rank.pid].unfinished
 
 
 async def test_a_freeze_does_not_restart_a_terminals_timeout():
@@ -69,4 +69,4 @@ async def test_a_freeze_does_not_restart_a_short_wait(call):
             if (wait := interrupted_call(run)) and wait.deadline_ns:
                 break
             run.rank.thaw()
-        assert wait.began_ns == run.rank._tracer().tree.tasks[run.rank.pid].entered[1]
+        assert wait.began_ns == run.rank._tree.tasks[run.rank.pid].entered[1]

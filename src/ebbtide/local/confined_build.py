@@ -6,6 +6,8 @@ The process that calls `build_in` becomes the rank's tracer, so it must be one t
 import asyncio
 import os
 import re
+import socket
+import subprocess
 import threading
 from contextlib import suppress
 from dataclasses import dataclass
@@ -24,6 +26,7 @@ from ebbtide.job.loading.project import Project
 from ebbtide.job.process import crashes
 from ebbtide.rank import first_build
 from ebbtide.rank.first_build import Built, InputWanted, Request
+from ebbtide.snapshot import home
 from ebbtide.snapshot.rank import Rank
 from ebbtide.snapshot.setup import Command, Ending, Mode, Setup, is_within
 from ebbtide.snapshot.stand_in import ABOVE_MEMBER, StandIn
@@ -55,14 +58,14 @@ def build_in(tree: Path, mode: Mode, order: Order) -> Outcome:
     stand_in = StandIn(project.names, f"{copy}{project.root}", str(listing))
     record = crashes.CrashRecord(f".*{re.escape(f'/{MIRRORED_AT}{project.root}')}")
     ours, theirs = Pipe()
-    given = {first_build.CHANNEL_FD: theirs.fileno(), first_build.CRASH_RECORD_FD: record.file}
+    given = theirs.fileno(), record.file
     setup = Setup(
         number=0,
         ranks=1,
         mode=mode,
         home=str(tree.with_name("home")),
         job_folder=str(tree),
-        given={0: 0, 1: 1, 2: 2} | given,
+        given={descriptor: descriptor for descriptor in (0, 1, 2, *given)},
         writable=[os.path.realpath(tree)],
         unsaved=unsaved.on_this_host([*order.unsaved, *unsaved.USUAL]),
         stand_in=stand_in,
@@ -73,7 +76,10 @@ def build_in(tree: Path, mode: Mode, order: Order) -> Outcome:
     request = Request(inside, folder, project.entry, order.import_folders, order.params, order.optional)
     replies = list[Built | JobError]()
     (server := threading.Thread(target=_serve, args=(ours, request, inputs, replies), daemon=True)).start()
-    ending = asyncio.run(_run(setup, Command([order.python, *first_build.ARGUMENTS], environment, folder)))
+    command = Command([order.python, *first_build.arguments(*given)], environment, folder)
+    ending = _run_untraced(setup, command) if mode is Mode.UNTRACED else asyncio.run(_run(setup, command))
+    with socket.socket(fileno=os.dup(theirs.fileno())) as channel:
+        channel.shutdown(socket.SHUT_RDWR)  # a process that an untraced build has forked may still hold it
     theirs.close()
     server.join()
     match replies:
@@ -94,6 +100,13 @@ async def _run(setup: Setup, command: Command) -> Ending:
     return ending
 
 
+def _run_untraced(setup: Setup, command: Command) -> Ending:
+    """The supervisor of this process ends whatever the build leaves running."""
+    home.make(setup.home)
+    done = subprocess.run(command.argv, env=command.env, cwd=command.cwd, pass_fds=list(setup.given), process_group=0)
+    return Ending(done.returncode)
+
+
 def _serve(rank: "Connection[Any, Any]", request: Request, inputs: "_Inputs", replies: list[Built | JobError]) -> None:
     with rank, suppress(EOFError, ConnectionError):
         rank.send(request)
@@ -109,10 +122,10 @@ def _serve(rank: "Connection[Any, Any]", request: Request, inputs: "_Inputs", re
 class _Inputs:
     """Opens the originals of a job's inputs, unless the job has written them itself."""
 
-    def __init__(self, inside: str, copy: Path, home: Path) -> None:
-        """`inside` is the rank's name for `copy`, and `home` the user's for the folder of the job's file."""
+    def __init__(self, inside: str, copy: Path, folder: Path) -> None:
+        """`inside` is the rank's name for `copy`, and `folder` the user's for the folder of the job's file."""
         self._inside, self._copy = inside, copy
-        self._originals, self._written = LocalFiles([home, Path.cwd()]), LocalFiles([Path(f"{copy}{home}")])
+        self._originals, self._written = LocalFiles([folder, Path.cwd()]), LocalFiles([Path(f"{copy}{folder}")])
 
     def open(self, path: str, dataset: str | None, cwd: str) -> Opened:
         path, cwd = _without(self._inside, path), _without(self._inside, cwd)

@@ -20,10 +20,6 @@ from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position, tracker
 from ebbtide.job.tiles import Box
 
-CHANNEL_FD, CRASH_RECORD_FD = 3, 4
-# Python's arguments. Under `-m`, the classes below would belong to `__main__`, which the job's own file replaces.
-ARGUMENTS = "-P", "-c", f"from {__name__} import main; main()"
-
 
 class Request(NamedTuple):
     """The paths are as the rank sees them. See `Program` for the rest."""
@@ -77,10 +73,15 @@ def _build(request: Request) -> Built:
     return Built(job.blocks, list(program.params), job.state_only is True, sorted(installed))
 
 
-def main() -> NoReturn:
-    os.set_inheritable(CHANNEL_FD, False)
-    channel: Connection[Any, Any] = Connection(CHANNEL_FD)
-    crashes.record_in(CRASH_RECORD_FD)
+def arguments(channel_fd: int, crash_record_fd: int) -> list[str]:
+    """Python's. Under `-m`, the classes above would belong to `__main__`, which the job's own file replaces."""
+    return ["-P", "-c", f"from {__name__} import main; main({channel_fd}, {crash_record_fd})"]
+
+
+def main(channel_fd: int, crash_record_fd: int) -> NoReturn:
+    os.set_inheritable(channel_fd, False)
+    channel: Connection[Any, Any] = Connection(channel_fd)
+    crashes.record_in(crash_record_fd)
     crashes.print_by_line()
     tracker.show(Position(-1, -1, "load"))
     request, pid = channel.recv(), os.getpid()

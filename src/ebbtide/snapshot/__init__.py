@@ -3,7 +3,7 @@
 The tracer, and what it knows:
 
     setup, errors, host     what a rank is given, how it can fail, and what this host allows
-    enclosure, launch       start a rank; `template` and `forking` do so by a fork, and `untraced` with no tracer
+    enclosure, launch       start a rank; `template` and `forking` do so by a fork
     tracer, calls, tree     the thread that traces a rank, what it does at each stopped call, and its state
     table, seccomp          what becomes of each system call, and the filter that is made from that
     ptrace, stub, procfs    control and read a process; `x86_64` has all that depends on the processor

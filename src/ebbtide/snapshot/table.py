@@ -138,7 +138,6 @@ RARE_MMAP_FLAGS = 0x8 | 0x100 | 0x2000 | 0x40000
 class Refusal(enum.Enum):
     """Each reason for which a rank is not saved."""
 
-    UNTRACED = "it is not traced"
     CALL = "it has used a system call whose effect cannot be saved"
     DESCRIPTOR = "it holds a kind of descriptor that cannot be saved"
     NETWORK = "it holds a network socket"
