@@ -174,3 +174,5 @@ taskset -c 16-19 python -m benchmarks.controller_scale crowded --jobs 400
 | The leader and 5% of the machines die: a standby leads after | | 7.0 s | 11.3 s |
 | Every job iterates again after | 20 s | 15.5 s, for 241 jobs | **31 s,** for 588 |
 | The leader's cores, and its memory | | 0.5 to 0.7; 256 MiB | 0.8 to 0.9; 558 MiB |
+
+[Other runs](takeover-and-backlog.md#other-runs-of-the-final-code), on cores that were shared throughout, were slower: up to **0.54 s** for a pass of 400 jobs, and **56 s** for the recovery of 1,200.
