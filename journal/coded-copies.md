@@ -69,6 +69,25 @@ Over 1,800 drawn uneven jobs on 3 to 8 machines, the mean rose by 0 to 9 points.
 **Releases.** A coded copy can spare several machines, so their release waits for nothing, and causes no extra copy. A whole copy must still be replaced first, which takes up to two iterations and the copy's own time.
 The first version counted every machine that was marked to go as lost. Three empty machines then all waited, though two could have gone.
 
+## Machines outside the job
+
+In spot waves on a slow store, a job that lost its copy went back 319 s, where the aim was one round of the store, 240 s. **No order of turns can meet that aim.** A save is as old as its own upload when it is recorded, and that job's took a third of the round.
+So the copy must survive, and jobs of 3 to 8 machines lose theirs in 26 to 38% of such waves.
+
+The controller can now lend a job other machines, up to 16 in all. A code costs about 1% more of every core, so it does that only where it pays: while the pool has waves, or once the job's keepers have twice lacked room.
+Always coding would also hold more machines back from release, and have every recovery read all ranks over the network.
+
+Five jobs on 24 machines; a third get notice at 50 s and at 200 s, and a third vanish at 330 s. One run each, with one seed, though the victims differ with the machines' order:
+
+| copies | outlast such a wave | memory | seconds of work lost |
+| --- | --- | --- | --- |
+| Whole ranks | 62 to 74% | 2 | 0, 13, 15, **66, 121** |
+| 5 + 4 shards | 86% | 1.8 | 12, 17, 18, **70, 87** |
+| **8 + 8 shards** | 95% | 2 | 0, 10, 12, 18, 22 |
+
+We began with nine shards, as the cheapest code. Two jobs had borrowed much the same machines, and lost their copies together. Even by the odds, one job in seven would have. Half parity takes no more room than whole ranks did.
+With 24 machines no wave of eight can beat 8 + 8, so the last row flatters it: in a large pool one job in twenty still goes back by a round and its own upload. A job that is wide for lack of room keeps to 10 + 6.
+
 ## Only changed pages, with parity
 
 Keepers know pages by name, and are sent only those that they lack. A parity page is named by the hashes of the pages that it is made of, so it is computed only if it is lacking. With 5% of pages changed, a coded copy takes 120 ms and a whole one 80.
@@ -93,6 +112,9 @@ On two hosts of four slots with 2 GiB each, and 256 MiB a rank, all processes to
 a copy took 0.6 s or more, and in one run the limit of 2% put copies over 50 s apart. So keepers time their fresh pages, and where those are slow they give back only in a real shortage. On this VM that is the second row; the first was measured with that test switched off.
 One sample of 8 MiB was too few: it happened to be warm, the workers dropped their buffers, and one gap was 43 s.
 
+The first rule took one slow sample as proof for good, so a hiccup on a quick machine did the same. It now takes the mean of the last 32. On a day when this VM's fresh pages took 35 ms, the same two hosts, on two shared cores, then had
+3.66 between copies, a mean of 4.14 and a peak of 6.25 (`python -m benchmarks.copies --machines 2 --slots 4 --memory 2`). The mean is high because each copy took 6 s there.
+
 Three hosts with 2 GiB and one slot each now keep every copy, and had at most 27 s of work at risk.
 
 Rejected on paper: a buffer that the worker shares with its keeper would save one state and 25 ms, but shared memory has no huge pages by default, and the kernel cannot take it back.
@@ -110,6 +132,19 @@ Of its 200 ms, sending takes 80, receiving 60, hashing 30, the own keeper 20 and
 
 On a real link the copy is spread over seconds, and a tight job waits whenever any one of its cores is sending. It may then lose up to the copy's whole duration. That was not measured.
 
+**So a tight job now measures its loss.** With four ranks on four cores it was 0.4 to 0.7 s a copy, where a worker's processor time is about 0.3. The coordinator compares the rounds that meet a copy with the share of its time in which the job usually computes.
+That works for a program's timed rounds too. Copies are then as far apart as keeps the least of the last three losses within 1.4% (3% if coded), up to 100 s.
+
+| four ranks of 256 MiB that reduce every 0.2 ms, one run each | time lost | between copies |
+| --- | --- | --- |
+| By processor time | 2.07% | 26 s |
+| By the median of three losses | 0.82% | 47 s |
+| **By the least of three** | 1.40% | 49 s, once settled |
+
+The median followed the first two copies, which are dear, and that run's later copies were cheap. In the last run the coordinator read 0.68 to 0.74 s, and the benchmark 0.69.
+**The copy is no cheaper: the price is work at risk,** which for this job rose from 26 to 49 s. At one failure a day that costs 0.01% of its time, for 0.7% saved.
+Keeping the ranks frozen until the copy is made was rejected on paper. It would gain only where the network is as quick as the cores.
+
 ## Survivors in place: designed, and not built
 
 After a loss every rank is started again. 120 ranks of 32 MiB took 4.6 s, and we wanted 2.
@@ -125,3 +160,6 @@ its image would be started afresh. Only lost ranks would be new processes.
 
 So the 4.6 s were 120 restarts queueing for eight cores. **Where each worker has a core, a restart takes about 0.3 s,** and the lost ranks need that in any design. The rest of a recovery is noticing the loss, and reading the lost machine's state over one link.
 The design would gain only where a core holds eight ranks or more. It would also give up the rule that no process outlives its attempt, on which all fencing rests.
+
+We looked again, for a cheaper start. A restart of 16 ranks takes 0.23 core-seconds for each. Half is the kernel's, in page faults, reads and the old processes' ends, and no function has a tenth of it.
+Going back in place would also have to undo the job's directory under live processes, where each attempt now builds a new one. It is still not built. `python -m benchmarks.copies.restart` times a restart.

@@ -28,4 +28,4 @@ The trial puts 192 slots on two or three cores. But a job that starts hundreds o
 | **Patience that follows the agent's own wait for a core** | The wait rises before the gaps do: each of the seven came after a report of 0.7 to 1.1 s. |
 
 Each report gives the longest wait within one heartbeat, of the last 30. Above 0.2 s, the machine gets ten times that more, up to 25 s. The 8.5 s gap had 14.6 s allowed. A machine that is not starved is lost after 5 s, as before.
-With the rule, that run had no rollback. Starvation that goes from nothing to over 5 s within one heartbeat still costs one.
+With the rule, that run had no rollback. On three cores, runs of 170 s had none before or after, and 13 of 24 jobs saved in each: one core of Garage takes no more. Starvation that goes from nothing to over 5 s within one heartbeat still costs one.

@@ -61,10 +61,10 @@ With real processes on a busy host, one run each, and still with 8 MiB/s:
 | Spot waves (before on four cores, after on two): the last first save | 271 s | 257 s |
 | Work lost as a third of the machines vanish | 0, 10, 10, 25 and 337 s | 9, 10, 12, 16 and **319 s**. With notices first it was 5, 10, 15, 17 and 160. |
 | 24 jobs at one core of Garage, which took 17 MiB/s: saved after 170 s | 4 | 13, one every 10 s or so. All 24 had fast copies by 90 s. |
-| Rollbacks in that run | none | **2**, both to a copy or a save. One agent was silent for 5 s, about when 22 jobs had made their first copies on four shared cores. We did not find out more. |
+| Rollbacks in that run | none | **2**, both to a copy or a save. One agent was silent for 5 s, about when 22 jobs had made their first copies on four shared cores. It had been [waiting for a core](starved-agents.md). |
 
 **The aim of losing one round at most is missed.** The first round of the spot waves took 255 s with its libraries. The job that lost 319 s had shared the store during its first save, and its second was under way.
-A save is as old as its own upload when it is recorded, so the bound is about 1.3 rounds with five jobs. Whether a job meets that bound depends on whether a wave takes its fast copy.
+A save is as old as its own upload when it is recorded, so the bound is about 1.3 rounds with five jobs. Whether a job meets that bound depends on whether a wave takes its fast copy, which [wider codes](coded-copies.md#machines-outside-the-job) now make rare.
 
 ## What it does not do
 
