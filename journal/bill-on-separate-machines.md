@@ -10,3 +10,82 @@ and run by a clock that is eight times too fast. The fleet's twelve jobs need 96
 | The fleet's first 12 minutes | 11 VMs of 8 cores, and three small ones for the controller and the stores | At real speed, with a real network and uneven machines: how full do the shared machines get, what keeps the pool from shrinking, and is any job late? |
 | The three tight jobs, one on each machine, in four modes | the same VMs, for ten minutes more | They lost 7 to 11% on whole cores. Is that the saves, or polling that leaves no core for other processes? One host has no network to pay for. |
 | The whole fleet, for 30 minutes | 12 VMs of 8 cores, and three small ones | Reserves last for the first eight minutes, so the short fleet never showed a settled pool. Is the simulator right that slack is now evened out, and the nine bill 0.84? Is any job late once its slack is really spent? |
+
+The VMs have AMD EPYC processors, and a round trip of 2 to 3 ms through tunnels that use their own cores. Stores were replicated, and all else was default. Lenders have 24 blocks and the three tight jobs 8.
+
+## A reference that can judge 10%
+
+The same job took from 446 to 956 s under `mpiexec` on eleven such VMs at one moment, since they share memory buses and cores with strangers.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| Whole runs on other VMs | as much as the run | They say nothing of the machines that a job used. |
+| Each job's minutes dealt over all machines, as before | as long as the run | It gives the pool's mean. A tight job stays on one machine, so its verdict was that machine's luck. |
+| **Ten evenly spaced iterations of each job on each machine, before the run and after** | 4 minutes each time | An iteration's work depends only on its number. The sampled load is within 0.5% of the whole's. |
+
+A job is held to the machines that it used, weighted by its workers' time on each. So giving up a slow machine earns nothing here, though it saves a user money.
+**Drift remains the limit.** The second sample over the first was 0.71 to 1.21 (5% to 95%), with a median of 0.94. It moved the short fleet's bill from 1.033 to 1.054, and one job's stretch from 1.18 to 1.10.
+
+## The short fleet
+
+It billed **130 machine-minutes, or 1.054** of packed `mpiexec`, and 0.93 of whole machines. Every answer was right. Lenders took 0.83 to 1.09 times `mpiexec`'s time, and the tight jobs 0.88, 1.100 and **1.102.**
+
+| part | of packed `mpiexec` |
+| --- | --- |
+| Computing, by the samples | 0.70 |
+| Booting | 0.09 |
+| Up with no worker | 0.03 |
+| Stolen by the hypervisor, a third of it on one VM | 0.04 |
+| Workers, agents and coordinators | 0.02 |
+| The tunnels and the VMs' daemons | 0.02 |
+| Idle, or polling on whole cores | 0.15 |
+
+Shared machines were 85 to 98% busy once settled, and **up to 99%.** So the kernel's idling beside a queue, which cost 0.05 on one host, is that host's doing.
+
+The pool held seven machines for eight lenders where six would have served: they ended at 0.96 of `mpiexec`'s time on average. The simulator, given like overheads, showed the same pattern of stretches, so we tuned there.
+
+## Who gets the idle time
+
+Jobs with long serial phases stayed at 15 to 35 s of slack for the whole run, while two others raced ahead to 150 s. Weights counted slack only up to 35 s, so all weighed about the same. But a job keeps room in reserve until it has 110 s.
+**The idle time went to the jobs that had no use for more slack, and the others never gave up their reserves.**
+
+The nine lenders for 30 minutes, simulated, with machines that differ by 20%, a doubt of 4% and an error of 2% in the baseline. Cells are means of 8 to 12 runs, and uncertain by 0.004.
+
+| change | bill | worst stretch | handoffs |
+| --- | --- | --- | --- |
+| None | 0.860 | 1.07 | 64 |
+| Slack counts up to 70 s; **110 s;** 300 s | 0.842; **0.838;** 0.835 | 1.05; **1.045;** 1.04 | 65 to 71 |
+| No reserve at all | 0.843 | 1.07 | 73 |
+| The highest threshold at 1; the lower one at 97% of it | 0.853; 0.864 | 1.07 | 67, 70 |
+| With 110 s: reserves count only for the pool, and not on each machine | 0.837 | 1.04 | 86 |
+| a job's first move comes at once | 0.836 | 1.04 | 77 |
+| 20 s between handoffs, for 60 | 0.834 | 1.04 | 80 |
+| a gap of 1.05 workers is worth a move, for 1.3 | 0.833 | 1.05 | 81 |
+| at most a quarter of a machine for a job | 0.839 | 1.04 | 76 |
+| the highest threshold at 1 | 0.839 | 1.055 | 74 |
+| emptying waits up to a minute for a slower machine to fall due | 0.834; and 0.815 for 0.820 where machines differ by 40% | 1.04 | 70 |
+
+**A wrong guess:** we had blamed the reserve itself, and meant to cut it. Evening out the slack gains as much, and makes jobs safer. The later rows are within the noise and cost handoffs, so none was kept.
+
+The limit of 35 s had a reason: in a stampede, the job with the most slack bears the whole shortage. The tests' seed passed with 110 s, so we tried ten others.
+
+| twelve jobs in a stampede | seeds with a starved job | the slowest pace |
+| --- | --- | --- |
+| 35 s | 0 | 0.58 |
+| 70 s; 110 s | 4; 4 | 0.39; 0.33 |
+| 110 s, falling to 35 as the job comes to lose 0.2, 0.3 or 0.45 s in each second | 1; 0; 3 | 0.49; 0.54; 0.38 |
+
+We took 0.25. None of the three changed the bill. The pool now gives up machines that it used to keep for nothing, so a job whose load leaps in an endless drought is later than before: 1.27 against 1.08 in one test.
+
+## Tight jobs
+
+Each of eleven machines ran one of the three, for 75 s in each mode. Cells are medians.
+
+| mode | time over `mpiexec`'s samples | time over own computing, against the same under `mpiexec` |
+| --- | --- | --- |
+| Whole cores, on which ranks poll | 0.96 | 1.058 |
+| The same with no saves after the first. Fast copies went on, by a fault of the rig. | 1.04 | 1.054 |
+| Floating ranks that sleep in their waits, alone on the machine | **1.32** | 1.056 |
+
+We had hoped that sleeping ranks would leave their waits to the tunnels and the workers. They computed far more slowly instead, [as once before](polling-and-sleeping.md), so tight jobs keep polling and lend nothing.
+They lose about 6%. Eight workers each took 0.6% of a core, at different moments, and each such moment stalls all ranks. The tunnel took up to 14% of a core for saves and copies, which a real network card would not.
