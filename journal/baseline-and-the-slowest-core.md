@@ -37,9 +37,13 @@ The probe's variance between cores was about half of what the waits of `mpiexec`
 | The probe's variance, without its factor of 0.81 | -0.065 | |
 | The probe's whole variance, noise and all | about 0 here | On an Intel VM that variance was 0.02, for cores that differed by 3%. It would add a false 6% to `shield`. |
 | The scatter of single blocks, as if each had kept one core | about 0 for two solvers | It takes `shield`'s uneven work for uneven cores: 0.41 to 0.49, for 0.29 to 0.41. |
-| **The blocks' scatter, held between the probe's variance and twice that** | -0.03 | Chosen. Uneven work on even cores earns nothing, and a Python job that does not feel its cores earns little more than before. |
+| **The blocks' scatter, held between the probe's variance and twice that** | -0.03 | Built, and then taken out. |
 
-The factor of two is fitted to these nine runs. A program's rounds cut its steps anywhere, so its ranks always seem to scatter, and it gets the whole factor. A quarter of the wait is still doubt.
+**The last option was right about its part, and wrong about the whole.** On rented machines of 8 cores, the earlier code's baselines of eight lending jobs were 0.91 to 1.16 of `mpiexec`'s time, and 1.04 in the mean, with references that were noisy by 5%.
+Other errors offset the missing wait there. Floating ranks compute about 4% more slowly on a busy host, as in the first run above. And the slowest of a job's cores includes whatever the probe has got wrong about their machines.
+Adding 3% to that would have hidden late jobs, so the wait stays as it was.
+
+The worst of the eight had three workers on a machine whose host took 23% of the time. Stolen time was a mean over all samples, so that machine earned the job up to 9%. It now counts from the job's median machine. That has been tried only on made-up timings.
 
 ## What no run can show
 
@@ -56,6 +60,22 @@ A sleep went on the rank's own clock, where it overlapped the turns of its core'
 | Count the sleeps of one step once | A rank does not know its steps, and sleeps are booked up to a round late. |
 | Count the longest total of any of the core's ranks | It loses two thirds for ranks that write in turn, or else counts twice for ranks that sleep alike. |
 | **Put on the core what a rank has slept beyond all the others together** | Chosen. That is all for a lone sleeper, and next to nothing otherwise, where the old rule was right. |
+
+With twelve ranks of which the first sleeps for a quarter of the time (`pauses:3`), the baseline went from -21% to +1%.
+
+## Tight programs
+
+Quantum ESPRESSO on four ranks read 5 to 14% low in runs of 8 s. Its ranks computed as long as under `mpiexec`, so the loss lay outside their work.
+
+| part | real, on an Intel VM | the clock had | and has |
+| --- | --- | --- | --- |
+| A program that does nothing | 0.17 to 0.36 s under MPICH, and 0.5 to 0.75 under Open MPI | 0.03 s | 0.23 s |
+| An exchange of 8 bytes | 0.6 to 1.0 µs | 0.2 | 0.5 |
+| of 4 KiB | 0.8 to 4.2 µs | 0.6 | 3.1 |
+| of 32 KiB | 7.8 to 8.6 µs | 3.5 | 7.2 |
+| of 2 MiB | 270 to 320 µs | 210 | 302 |
+
+Not built: time that a host steals from any one rank of a tight program holds up all of them, so it costs several times what the baseline allows. The probe's figure for it is too rough to be multiplied.
 
 ## The network
 
