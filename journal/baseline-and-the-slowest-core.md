@@ -88,3 +88,21 @@ at different times, or on a much faster network, and too low once a machine's ra
 If most of one machine's blocks slow down by half at once and the probe does not, that is a neighbour in the outer caches or more work. The model's input is the same. An earlier rule blamed the machine for any job that streams, and a later one never did.
 Now the machine is blamed if the job streams and has neighbours, until its blocks speed up again. So such a job whose work really leaps on one machine is held to too short a time, which costs money but hides no lateness.
 A process that belongs to no job is still not seen, nor a neighbour that slows all of a job's machines alike.
+
+## Results: the target of 5% is missed
+
+Eight programs that were not used above ran side by side, each through `python -m benchmarks.baseline` on 4 of a VM's 32 AMD vCPUs. The two versions alternated, three times each. `lammps`, `particles:3` and `burner-mpi:3` never
+ended within the 108 s that a run was given, nor did three other runs.
+
+| the baseline's error | before | after |
+| --- | --- | --- |
+| GROMACS, alone | -14%, -16% | -13%, -19%, -17% |
+| MrBayes, alone | -18%, -8%, -11% | -2%, -15%, -8% |
+| `boltzmann:3`, with a process on each core | -22%, -25%, -29% | -23%, -26%, -21% |
+| `spectral:3`, the same | -2%, -20% | -7%, +3% |
+| `antenna:3`, the same | -28%, -18%, -29% | -16%, -32%, -21% |
+| **Median size** | 18% | **16%** |
+
+The two do not differ beyond the noise. No run was late without seeming so. The VM was not quiet: its vCPUs waited for the host for 2 to 7% of their time, and two runs of `mpiexec` differed by up to a half.
+GROMACS took 13 to 24% longer than its baseline on whole cores, and as long as under `mpiexec`. That fits stolen time that holds up all four ranks, which is the next thing to build. It needs a bound, such as the job's own time on whole cores, and a trial on rented machines.
+The solvers with three blocks a core were not traced. Unlike the fleet's first three, `boltzmann` has one large array under `mpiexec`, so its blocks may simply be faster.

@@ -45,6 +45,10 @@ states. For `solvers` they are the fleet's recorded runs of the same solvers on 
 
 The table is for the policy under which those bills were measured. Once a job with no slack was given more room, the forecasts became 1.01, and 1.00 to 1.03, with no change of their own.
 
+**With watched runs, `solvers` just misses the target.** Each job was watched alone on four cores for 11 to 22 s. The three that have more ranks were scaled to the busy share that they have at their size, from timed runs on eight.
+The floor came out at 0.70, as in the bill. The forecast was 1.06, where [that policy billed](where-the-bill-goes.md#with-steering-by-load) 0.977. The likely reason is neither the simulator nor the blocks:
+[the host computes faster](baseline-and-the-slowest-core.md#what-no-run-can-show) when ranks sleep, which `clocked` cannot feel. So nothing was tuned to it.
+
 ## Long records
 
 A month of `sacct` has 2.6 million of the simulator's seconds. Compressing time would inflate boots and rounding, which are a good part of what is asked about. So a fleet that spans over two hours is simulated in twelve windows

@@ -27,7 +27,7 @@ with no tests of their own:
 for any job. In return, a neighbour that slows the blocks and not the probe is always believed. Tight programs also read 2 to 23% low alone, and up to 46% high when they take turns on cores.
 
 [The latest changes](../baseline-and-the-slowest-core.md) gave tight programs real MPIs' costs, and a rank with spare ranks its sleeps. They blame a machine again if a streaming job's blocks all slow down there, but only beside another job.
-A process of no job is still believed, since the model's input is then the same as for work that grows. The baseline is also up to a fifth too low on a host that computes faster while the pool leaves cores idle,
+A process of no job is still believed, since the model's input is then the same as for work that grows. The baseline is also up to a fifth too low on a host that computes faster while the pool leaves cores idle, and up to 32% on one that steals time,
 and it was up to 16% too high for jobs that were spread over uneven rented machines.
 
 **Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_shared_cores.py` in `tests/autoscale`, `tests/runtime/test_meter.py`, and for the open parts `tests/known_issues/test_pool.py`.
