@@ -48,7 +48,8 @@ os.write(1, "; ".join(found).encode())
 
 
 class Watcher:
-    watches_reads = False
+    def before_capture(self):
+        pass
 
     def before(self, event):
         pass

@@ -8,6 +8,7 @@ import subprocess
 import sys
 from contextlib import suppress
 
+from ebbtide.base import linux
 from ebbtide.cli import writer
 from ebbtide.cli.writer import ORDER, RECORD
 from ebbtide.client import ClientError
@@ -29,7 +30,7 @@ class Delivery:
         if takes_up and not is_locked:
             raise ClientError(f"another command is attached to {job.id}; `ebbtide logs -f {job.id}` shows its output")
         if not is_locked:  # a repeat of a submission gets all the output too, beside the first
-            self._file = os.memfd_create("output")
+            self._file = linux.memfd_create("output")
         elif not takes_up:
             os.ftruncate(self._file, 0)
         data = os.pread(self._file, os.fstat(self._file).st_size // RECORD.size * RECORD.size, 0)
