@@ -61,6 +61,8 @@ A test raises an error after each write and each history line of a job's whole l
 So a new runtime must have workers and a coordinator, and its messages must be added to the protocol. A second runtime of 25 lines
 in the tests, with no directives and no survivable loss, takes a job through a resize, a rollback and its end.
 
+No second runtime ever came, since MPI programs run on the same one. The interface and that test [have since gone](source-size.md).
+
 ## How we knew that nothing else changed
 
 We compared the whole story of 600 seeded runs before and after: 300 seeds, each with and without `--sharing`. All were identical,

@@ -2,7 +2,6 @@
 
 import ast
 import contextlib
-import dataclasses
 import random
 from collections.abc import Iterator
 from itertools import count
@@ -18,11 +17,10 @@ from ebbtide.control.core.job_events import recovery, reports
 from ebbtide.control.core.lifecycle import TRANSITIONS, TransitionError
 from ebbtide.control.core.outbox import AbandonedError, Adopt, Outbox
 from ebbtide.control.core.requests.refusals import ConflictError
-from ebbtide.control.core.tasks import Membership
 from ebbtide.job.loading.parsing import parse
 from ebbtide.job.spec import CheckpointRef, Ending
 from ebbtide.protocol.api import JobState
-from ebbtide.protocol.control import Broken, CopyRef, Directive, JobReport, LaunchSpec
+from ebbtide.protocol.control import Broken, CopyRef
 from tests.control.world import World
 
 WITH_A_COPY = {("suspending", lifecycle.Event[name]) for name in ("GRANT", "ROLL_BACK", "CONTINUE_RECOVERING")}
@@ -215,48 +213,3 @@ def test_after_an_error_that_cannot_be_undone_nothing_is_recorded_or_shown(
     world.take_over()
     world.until(lambda: (world.status(job).term, world.status(job).state) == (2, "running"))
     assert world.status(job).pinned is None
-
-
-class GangRuntime:
-    """A runtime unlike the block runtime: it sends no directives, no loss is survived, and a report is an iteration."""
-
-    def __init__(self, job: Job) -> None:
-        self.job = job
-
-    def launch_spec(self, identity, blobs) -> LaunchSpec:
-        return LaunchSpec(self.job.spec, identity, blobs, "gang", "sum")
-
-    def directives(self) -> dict[int, Directive]:
-        return {}
-
-    def receive(self, now: float, report: JobReport) -> bool:
-        job, assignment = self.job, self.job.tasks.record.assignment
-        ranks, iteration = list(assignment.workers), job.record.iteration + 1
-        reports.update_members(
-            job, now, Membership(report.task, assignment.number, assignment.number, None, ranks, ranks)
-        )
-        reports.update_phase(job, now, "running")
-        reports.update_progress(job, now, iteration, running_s=0.0)
-        if iteration % 5 == 0:
-            key = f"jobs/{job.id}/{iteration}"
-            reports.record_checkpoint(
-                job, now, CheckpointRef(iteration, job.record.term, key, "sum", final=iteration == 15)
-            )
-        return True
-
-    def fatal_loss(self) -> Broken | None:
-        return Broken("a rank was lost") if self.job.tasks.lost() else None
-
-
-def test_another_runtime_takes_a_job_through_a_resize_a_rollback_and_its_end(world: World) -> None:
-    world.setup = dataclasses.replace(world.setup, runtime=GangRuntime)
-    world.take_over()
-    job = world.start(4)
-    world.scale(job, 2)
-    world.until(lambda: world.status(job).iteration == 7)
-    assert len(world.tasks(job)) == 2
-    world.kill_task(job, world.tasks(job)[0])
-    world.until(lambda: world.status(job).state == "completed")
-    [rollback] = world.noted("term")
-    assert rollback["cause"].startswith("a rank was lost") and rollback["restore"].iteration == 5
-    world.until(lambda: not world.cloud.live, 120)

@@ -12,7 +12,7 @@ from ebbtide.base.work import finish
 from ebbtide.control.core import records, views
 from ebbtide.control.core.outages import LONG_S, PULSE_S
 from ebbtide.control.core.outbox import Adopt
-from ebbtide.control.core.runtime import BlockRuntime
+from ebbtide.control.core.runtime import Runtime
 from ebbtide.control.shell import leader
 from ebbtide.control.shell.clock import ClusterClock
 from ebbtide.job.spec import CheckpointRef
@@ -218,7 +218,7 @@ def test_a_job_hears_of_its_limit_before_it_iterates(world):
     world.commands.change_limits(world.now, world.key(), job, LimitsChange(max_time_s=100))
     world.until(lambda: world.core.jobs[job].has_tasks)
     assert world.core.jobs[job].record.term_began_at is None
-    (directive,) = BlockRuntime(world.core.jobs[job]).directives().values()
+    (directive,) = Runtime(world.core.jobs[job]).directives().values()
     assert directive.limit_s == pytest.approx(100, abs=1)
 
 

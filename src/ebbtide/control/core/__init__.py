@@ -10,7 +10,7 @@
     tasks, sizing, backoff     a job's processes, its policy, and its restarts
     checkpoint_search          finds checkpoints that were stored while no controller was listening
     given_up                   finds checkpoints that were missing, and have come back
-    runtime                    the interface to the runtime that executes a job
+    runtime                    the conversation with a job's coordinator
     planning                   runs the allocator, and gives jobs what it grants
     machines, agents           the machine ledger, and each machine's orders
     hosts, machine_sizes       a team's own hosts and their cordons; the price and memory of a slot
