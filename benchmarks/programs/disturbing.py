@@ -1,14 +1,11 @@
 """Puts a running job through every kind of resize and loss. Each act is seen to have happened, or this raises."""
 
-import asyncio
 import time
 from collections.abc import Callable
 
 from benchmarks.common import WAIT_S, until
 from ebbtide.client import Client
-from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.messages import Fault, KillMachine, KillWorker
-from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster import Cluster
 from ebbtide.protocol.api import JobStatus, TaskView
 
@@ -68,14 +65,9 @@ class Disturber:
         self._await_progress()
 
     def _strike(self, fault_for: Callable[[TaskView], Fault]) -> None:
-        async def strike(fault: Fault) -> None:
-            assert isinstance(self._cluster.provider, SimulatedSpec)
-            cloud = SimulatedProvider(self._cluster.provider, self._cluster.name)
-            await cloud.strike(fault)
-            await cloud.close()
-
         before = self._client.job(self._job).rollbacks
-        asyncio.run(strike(fault_for(self._last_worker())))
+        fault = fault_for(self._last_worker())
+        self._cluster.ask_simulated_cloud(lambda cloud: cloud.strike(fault))
         self._await("the rollback", lambda status: status.rollbacks > before)
         self._await_progress()
 

@@ -14,7 +14,6 @@ import msgspec
 
 from ebbtide.base.cluster_files import RECORDS
 from ebbtide.client.calls import PATIENCE_S
-from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.config import ClusterConfig, anchored, check
 from ebbtide.cluster.deployment import (
     Deployment,
@@ -91,24 +90,12 @@ class Cluster(Handle):
         return asyncio.run(self.provider.warning()) if self.config.cloud.table else None
 
     def _cloud_warning(self) -> str | None:
-        import asyncio
-
         from ebbtide.cloud.provider import CloudError
-        from ebbtide.cloud.simulated.client import SimulatedProvider
 
-        async def ask() -> str | None:
-            spec = self.provider
-            assert isinstance(spec, SimulatedSpec)
-            cloud = SimulatedProvider(spec, self.name)
-            try:
-                async with asyncio.timeout(_CLOUD_ANSWERS_S):
-                    return (await cloud.status()).warning
-            except (CloudError, TimeoutError):  # the service's own state shows that
-                return None
-            finally:
-                await cloud.close()
-
-        return asyncio.run(ask())
+        try:
+            return self.ask_simulated_cloud(lambda cloud: cloud.status(), _CLOUD_ANSWERS_S).warning
+        except (CloudError, TimeoutError):  # the service's own state shows that
+            return None
 
     def leader(self, timeout_s: float = PATIENCE_S) -> Service:
         """The active controller. One that has just woken from a pause may not yet know that it was replaced."""

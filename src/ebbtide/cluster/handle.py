@@ -1,6 +1,8 @@
 """Finds a deployment's services, its cloud and its client."""
 
+from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -10,12 +12,16 @@ from ebbtide.client.access import read_access
 from ebbtide.client.calls import PATIENCE_S
 from ebbtide.client.transport import Transport
 from ebbtide.cloud.registry import RegisteredSpec
-from ebbtide.cluster.deployment import (
-    Deployment,
-)
+from ebbtide.cloud.spec import SimulatedSpec
+from ebbtide.cluster.deployment import Deployment
 from ebbtide.cluster.services import SETTINGS, Kind, Service, find_service, list_services
 from ebbtide.protocol.api import Health
 from ebbtide.transport.sockets import listen
+
+if TYPE_CHECKING:
+    from ebbtide.cloud.simulated.client import SimulatedProvider
+
+T = TypeVar("T")
 
 
 class _HasProvider(Struct):
@@ -35,6 +41,25 @@ class Handle:
     @property
     def provider(self) -> RegisteredSpec:
         return msgspec.json.decode((self.service("reaper").folder / SETTINGS).read_bytes(), type=_HasProvider).provider
+
+    def ask_simulated_cloud(
+        self, call: "Callable[[SimulatedProvider], Awaitable[T]]", timeout_s: float | None = None
+    ) -> T:
+        import asyncio
+
+        from ebbtide.cloud.simulated.client import SimulatedProvider
+
+        async def ask() -> T:
+            spec = self.provider
+            assert isinstance(spec, SimulatedSpec)
+            cloud = SimulatedProvider(spec, self.name)
+            try:
+                async with asyncio.timeout(timeout_s):
+                    return await call(cloud)
+            finally:
+                await cloud.close()
+
+        return asyncio.run(ask())
 
     def client(self, patience_s: float = PATIENCE_S) -> Client:
         return Client(read_access(self.directory), patience_s=patience_s, history=self.history)

@@ -1,9 +1,6 @@
 """Runs the demo's job on the cluster, kills a machine under it, and compares the outcome with `mpiexec`'s."""
 
-import asyncio
-from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import TypeVar
 
 from msgspec import Struct
 
@@ -12,13 +9,10 @@ from ebbtide.cli.demo.reference import Reference, read_answer
 from ebbtide.client import Client, ClientError
 from ebbtide.cloud.simulated.client import SimulatedProvider
 from ebbtide.cloud.simulated.messages import KillMachine
-from ebbtide.cloud.spec import SimulatedSpec
 from ebbtide.cluster.cluster import Cluster
 from ebbtide.lab.replay.figures import bill
 
 KILL_AT = 0.8  # of the job's work, whenever its last save was
-
-T = TypeVar("T")
 
 
 class Comparison(Struct, frozen=True):
@@ -61,14 +55,14 @@ class Run:
             raise ClientError(f"{job.name} {job.state}: {job.error or job.reason}")
         if self.progress >= KILL_AT and job.workers and job.machines and not self.killed_machine:
             fullest = max(job.machines, key=job.machines.__getitem__)
-            if _ask_cloud(self._cluster, lambda cloud: cloud.strike(KillMachine(fullest))):
+            if self._cluster.ask_simulated_cloud(lambda cloud: cloud.strike(KillMachine(fullest))):
                 self.killed_machine = fullest
 
     def compare(self, folder: Path) -> Comparison:
         """The program's files are fetched into `folder`."""
         job, reference, time_s = self.job, self._reference, self.job.time_s / SPEED
         self._client.save_files(job.id, folder)
-        statement = _ask_cloud(self._cluster, SimulatedProvider.statement)
+        statement = self._cluster.ask_simulated_cloud(SimulatedProvider.statement)
         began_s = min(machine.up_s for machine in statement.machines if machine.up_s is not None)
         gone = {one.id for one in statement.machines if one.ended_s is not None and one.ended_s < began_s + job.time_s}
         return Comparison(
@@ -83,16 +77,3 @@ class Run:
             killed_machine=self.killed_machine,
             rollbacks=job.rollbacks,
         )
-
-
-def _ask_cloud(cluster: Cluster, call: Callable[[SimulatedProvider], Awaitable[T]]) -> T:
-    async def ask() -> T:
-        spec = cluster.provider
-        assert isinstance(spec, SimulatedSpec)
-        cloud = SimulatedProvider(spec, cluster.name)
-        try:
-            return await call(cloud)
-        finally:
-            await cloud.close()
-
-    return asyncio.run(ask())
