@@ -125,7 +125,7 @@ class _Caller:
 
     def _receive(self, frame: bytes) -> None:
         message = _decode(frame)
-        self._uplink.set_report_every(message.report_every)
+        self._uplink.report_every = message.report_every
         if self._hear(message):
             self.send()
 

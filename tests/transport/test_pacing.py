@@ -17,7 +17,7 @@ SO_MAX_PACING_RATE = 47
 
 def in_background():
     one = UploadRate()
-    one.set_priority("background")
+    one.priority = "background"
     return one
 
 
@@ -83,10 +83,10 @@ def test_a_slow_store_does_not_let_the_rate_run_away():
 
 def test_the_queue_of_a_move_teaches_an_upload_at_minimal_priority_nothing():
     one = in_background()
-    one.set_priority("minimal")
+    one.priority = "minimal"
     one.learn([Reading(1000, 0, PERIOD_S, 0.5, 1448)])
     assert one.rate == pacing.LEAST_RATE
-    one.set_priority("background")
+    one.priority = "background"
     assert one.rate == pacing.FIRST_RATE
 
 
@@ -118,7 +118,7 @@ def test_only_connections_to_a_store_on_another_host_are_paced_and_only_meanwhil
         with paced({store.getsockname()[1]}, one):
             assert limit_of(early) == pacing.FIRST_RATE
             with dial(store, "127.0.0.2") as late:
-                one.set_priority("minimal")
+                one.priority = "minimal"
                 eventually(lambda: limit_of(early) == limit_of(late) == pacing.LEAST_RATE)
             assert limit_of(local) is None and limit_of(link) is None
         assert limit_of(early) is None

@@ -75,7 +75,6 @@ class Segment:
         self.key = hmac.digest(secret, f"fabric key {placement.number}".encode(), "sha256")
         here = (rank for rank, place in enumerate(placement.places) if place.machine == machine)
         self._boxes = {rank: box for box, rank in enumerate(here)}
-        self.rank_count = len(self._boxes)
         self._name = "ebbtide-" + hmac.digest(self.key, f"segment {machine}".encode(), "sha256")[:16].hex()
         self._signpost = socket.socket(socket.AF_UNIX)
         self.descriptor = self._find_or_create()

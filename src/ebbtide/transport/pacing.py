@@ -77,9 +77,6 @@ class UploadRate:
         """None for no limit."""
         return {"minimal": LEAST_RATE, "background": self._rate, "full": None}[self.priority]
 
-    def set_priority(self, priority: UploadPriority) -> None:
-        self.priority = priority
-
     def begin(self, connection_bytes: float) -> None:
         """An upload starts, with about this much for each connection."""
         self._least_rate = max(connection_bytes / LONGEST_UPLOAD_S, LEAST_RATE)

@@ -69,7 +69,7 @@ class Uplink:
         self._network = network
         self._routes = [_Route(address) for address in controllers]
         self._leader: _Route | None = None
-        self.report_every = 1  # heartbeats between two reports
+        self.report_every = 1  # heartbeats between two reports. The leader answers every second report
         self.trouble: str | None = None  # why the latest link ended
         self._loop = asyncio.get_running_loop()
         self._timer = self._loop.call_later(TICK_S, self._tick)
@@ -79,10 +79,6 @@ class Uplink:
     def heard(self) -> bool:
         """Whether a leader has spoken lately, on a link that is still open."""
         return self._leader is not None
-
-    def set_report_every(self, heartbeats: int) -> None:
-        """The leader answers every second report, so with rarer reports its silences may be longer."""
-        self.report_every = heartbeats
 
     def send(self, frame: bytes) -> None:
         """Dropped while no link is open, or while the controller is not reading."""

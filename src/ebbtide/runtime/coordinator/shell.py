@@ -103,7 +103,7 @@ class CoordinatorShell(Shell):
 
     def _on_directive(self, frame: bytes) -> None:
         directive = _decode_directive(frame)
-        self._uplink.set_report_every(directive.report_every)
+        self._uplink.report_every = directive.report_every
         self._core.on_directive(_now(), directive)
         self._act()
 
