@@ -45,8 +45,8 @@ One run each with four ranks, in the same 48 s. The timers act only on the first
 | One save, ms | 249 | 223 | 150 |
 | Overhead after the first third, with the controller on the same CPUs | 1.041 | 1.034 | 1.02 |
 
-That is little. With four workers, the coordinator and the agent are a third of what is left between saves. A program that reduces every 30 µs and changes little memory gained nothing from pinned threads: it lost 1.47 and 1.52 s of 20, against 0.61 under `mpiexec`.
+That is little, and eight ranks, which should gain more, were not measured. With four workers, the coordinator and the agent are a third of what is left between saves. A program that reduces every 30 µs and changes little memory gained nothing from pinned threads: it lost 1.47 and 1.52 s of 20, against 0.61 under `mpiexec`.
 
 ## Wrong guesses
 
-The ranks' system time, 119 s in 680, looked like a loss. It is `sched_yield` in waits, where the rank has nothing else to do, and `mpiexec`'s ranks had eight times as much.
+The ranks' system time, 119 s in 680, looked like a loss. It is `sched_yield` in waits, where the rank has nothing else to do. In the runs here, `mpiexec` had eight times as much.

@@ -70,13 +70,21 @@ By itself that took the tracers from 7.8 to 4.1 s of processor time, and a run o
 
 ## Runs of a minute
 
-Most of the losses in the short runs above were the start, the first save and noise. One run each, on four CPUs of a busy Xeon VM that also ran the controller and the client:
+For LAMMPS and Quantum ESPRESSO, most of the loss in the short runs above was the start, the first save and noise. These are all the runs, on four CPUs of a busy Xeon VM that also ran the controller and the client.
+Each solver's own clock is in brackets, so the rest is its start and end.
 
-| seconds | `mpirun` | Ebbtide | by the solver's own clock |
+| seconds | `mpirun` | Ebbtide | over `mpirun` |
 | --- | --- | --- | --- |
-| LAMMPS | 102.1 | 106.6 | 101.4, 104.8 |
-| Quantum ESPRESSO | 62.6 | 62.2 | 62.0, 61.0 |
-| OpenFOAM | 62.9 | 80.8, with a rebuild of the message library | 62, 70 |
+| LAMMPS | 102.1 (101.4) | 106.6 (104.8) | 1.04 |
+| Quantum ESPRESSO | 62.6 (62.0) | 62.2 (61.0) | 0.99 |
+| OpenFOAM | 62.9 (62), 67.0 (66), 62.1 (61) | 80.8 (70), 75.8 (73), 75.3 (73) | 1.28, 1.13, 1.21 |
+| CloverLeaf, which writes 550 MiB of text | 76.0 (69.4), 65.2 (58.8) | 88.0 (75.1), 83.5 (73.6) | 1.16, 1.28 |
+
+OpenFOAM's first run probably includes a rebuild of the message library.
+
+**CloverLeaf's loss is all in writing.** GNU Fortran writes formatted files in pieces of 8 KiB, and each stops twice. A run of 100 steps took 46.0 s against 35.5, with 34 s of processor time in the tracers.
+With `GFORTRAN_FORMATTED_BUFFER_SIZE=262144` it took **36.6**, with 3 s. That is not the default, since a log that is never flushed would lag by 256 KiB, and lose as much when its job is cancelled.
+The cure would be to let a file's later appends pass, as a repeated `stat` does. It needs a way to withdraw that at a boundary, and was not built.
 
 OpenFOAM's loss is real. In a step of 55 ms, rank 0's nine file calls take 4.8 ms in its tracer, of which three fifths are the interpreter. By the next table, its 522 sums take 1.8 ms more than under `mpirun`.
 
