@@ -109,3 +109,26 @@ Most of the saving is from packing whole cores: few jobs earned the slack to sha
 **The first saves came as a stampede.** About 50 jobs had saved nothing three minutes after their start. Then one store host ran out of memory, at 13 GiB, and its volume server was killed, which was no planned fault.
 The remaining saves were done within a minute of that, so they had probably been waiting for that host. We started the server again after two minutes. With one copy of each object, a job that needed its data could not restart meanwhile.
 That may be why one job lost 149 s to a single rollback; we did not trace it. Nothing limits how many jobs store their first images at once.
+
+## A stampede and a wave
+
+The run now has what the fleet is meant to survive: all jobs' work leaps, 5% of the spot machines get notice, and the leader dies amid the moves. Crashes of workers and machines are an option.
+
+| choice | taken | rejected |
+| --- | --- | --- |
+| Reporting sleeps as load | No change to the product. A Python job's sleeps already take turns on the slots, and a program's whole slots are never idle. The run fails if agents report under 0.9 of the stated load. | A channel by which a program asks its worker to sleep. Programs could then share, but every launcher would carry it for one benchmark. |
+| Spare ranks | Two for each worker of a Python job, up to 120 ranks. With one, a job of nine minutes never earns the slack to share. | |
+| The wave | 5%. | A tenth. Fixed sizes fill nine tenths of the hosts, so its replacements would find none. |
+| The verdict | It counts Ebbtide's own lateness too. | The yardstick alone, which leaves out starts and ends. |
+
+It was rehearsed three times on one busy VM, with each host in a network namespace and Garage beside them. **None was clean.** All answers were right, all audits clean, and no machine leaked.
+
+| machines; CPUs | jobs | ranks a worker | crashes | late by the yardstick; by Ebbtide | worst whole time | rollbacks | load over stated |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 12; 5 | 5 | 2 | no | 0; **1** | 1.103 | 0 | 1.31 |
+| 12; 3 | 5 | 1 | no | **2; 3** | 1.23 | 0 | 1.43 |
+| 7; 2 | 3 | 2 | yes | **2; 3,** and one slow start | 2.38 | 4 | 2.74 |
+
+The last two ran side by side, and their CPUs had no idle time when we looked, so their times say little of hosts with a core each. Their store was slow, so jobs made fast copies, which took more of the same CPUs.
+
+The first run's late job had 88 interpreters. Its 21 holds for saves and copies cost it 30 s, of which the first took 8. Its other iterations lost 0.07 s each. A host of one core captures 32 interpreters in turn, so we expect as much there.
