@@ -163,3 +163,4 @@ The design would gain only where a core holds eight ranks or more. It would also
 
 We looked again, for a cheaper start. A restart of 16 ranks takes 0.23 core-seconds for each. Half is the kernel's, in page faults, reads and the old processes' ends, and no function has a tenth of it.
 Going back in place would also have to undo the job's directory under live processes, where each attempt now builds a new one. It is still not built. `python -m benchmarks.copies.restart` times a restart.
+On four shared cores, four ranks ran again 1.0, 1.1, 1.6 and 3.0 s after the loss was noticed, and 16 after 1.3 and 2.1 s. The roll call takes 0.6 s of that, unless silence has told of the loss. We did not find the cause of the 3.0, and did not run 120 ranks.

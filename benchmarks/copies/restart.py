@@ -33,14 +33,14 @@ def main() -> None:
     parser.add_argument("--mib", type=int, default=32, help="of state for each worker")
     parser.add_argument("--kills", type=int, default=3)
     given = parser.parse_args()
-    workers, machines = given.workers, -(-given.workers // given.slots) + given.kills
+    workers, machines = given.workers, -(-given.workers // given.slots) + 1
     with warm_cluster(machines, given.slots, history=True) as cluster:
         client, history = cluster.client(), cluster.history
         params = {"blocks": workers, "mib": given.mib, "iterations": 20 + 20 * given.kills, "step_s": 0, "changing": 1}
         job = client.submit(JOB, params | {"sleep_s": 1}, workers=workers, min_workers=workers, policy="fixed").id
-        client.set_pool(spare_machines=0)  # or a machine would boot on these cores during each restart
         until("a save", lambda: client.job(job).saved)
         for _ in range(given.kills):
+            until("a spare", lambda: any(one.state == "up" and not one.jobs for one in client.machines()))
             time.sleep(5)
             before, killed_at = client.job(job), time.time()
             victim = next(seat.machine for seat in reversed(client.seats(job)) if seat.role == "worker")
