@@ -29,7 +29,7 @@ The archive is a pack of the library store, with that store's rules for joining 
 - Packs are by owner. Anyone who can see a job sees the hash, and must not get the software by naming it. The controller checks the hash as it copies the upload, and each host checks it again.
 - A job joins without reading the pack through, or an array of 50 would make the controller read 50 copies. A host that finds it damaged closes it, so the next submission uploads it anew, and the older job can then resume too.
 
-Just after a store has been moved, a deletion spares every pack while older jobs' entries may be on their way. Those entries are not written again, as those of libraries are.
+After a store has been moved, older jobs' entries may be on their way, so [such a job inherits the pack](bugs/half-copied-store-loses-an-environment.md) that it names.
 
 ## Keeping it on a host
 

@@ -1,5 +1,6 @@
 """After a restore, a host may go on saving into the folder that was moved away."""
 
+import hashlib
 import math
 import os
 import shutil
@@ -17,14 +18,14 @@ from ebbtide.control.core.store_requests import FindOffer, UpdateArchive
 from ebbtide.control.shell.routes import submission
 from ebbtide.job.output import Emitted
 from ebbtide.job.printed import Printout
-from ebbtide.job.spec import CheckpointRef
+from ebbtide.job.spec import CheckpointRef, JobSpec, Limits, ShippedEnvironment
 from ebbtide.protocol.api import Submission
 from ebbtide.protocol.control import CopyRef
-from ebbtide.store import directory, mapped_files, printed
+from ebbtide.store import directory, environments, mapped_files, printed
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft, output_key
 from ebbtide.store.checkpoint_reader import is_all_there
-from ebbtide.store.chunks import CHUNK_BYTES, as_reference, put_chunked
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
 from tests.control.served import serving
@@ -187,6 +188,56 @@ def test_a_deletion_in_a_half_copied_store_spares_the_libraries_of_a_cancelled_j
     assert is_all_there(world.blobs, ref)
     erase(world, old)
     assert also_late == "archive/" or not world.blobs.keys("mapped/")
+
+
+def shipping(world, software):
+    """A job that ships this environment, and has not saved yet."""
+    shipped = ShippedEnvironment(["/env"], hashlib.sha256(software).hexdigest(), len(software))
+    spec = JobSpec("job", "job.py:Job", {}, 4, Limits(4, 1, 4), "fixed", environment=shipped)
+    job = world.core.jobs[world.commands.submissions.submit(world.now, world.key(), spec, "sum").id]
+    folder = environments._folder("owner", shipped.sha256)
+    if not mapped_files.join_any(world.blobs, job.full_id, folder, checks=False):
+        mapped_files.create(world.blobs, job.full_id, folder, lambda blobs, pack: stream(blobs, pack, software))
+    return job.id
+
+
+def stream(blobs, key, data):
+    with ChunkWriter(blobs, key) as writer:
+        writer.write(data)
+    return writer.span
+
+
+@pytest.mark.parametrize("are_libraries_entered", [True, False])
+@pytest.mark.parametrize("state", ["unsaved", "archived", "unreadable"])
+def test_a_deletion_in_a_half_copied_store_spares_an_older_jobs_environment_and_no_other(
+    world, tmp_path, state, are_libraries_entered
+):
+    def cancel(job):
+        world.commands.cancel(world.now, world.key(), job)
+        return job
+
+    def is_stored(software):
+        return environments.is_stored(world.blobs, "owner", hashlib.sha256(software).hexdigest())
+
+    world.blobs = open_blobs(directory.create(tmp_path / "store"))
+    old = shipping(world, b"solver")
+    if state != "unsaved":
+        archive(world, cancel(old))
+    late = world.blobs.keys("mapped/users/") + world.blobs.keys(f"jobs/{old}/") * (state == "unreadable")
+    on_their_way = {key: bytes(world.blobs.get(key)) for key in late}
+    world.blobs.delete(late)
+    world.run(1)
+    world.core.store_arrived(world.now)
+    world.run(1)
+    if are_libraries_entered:
+        erase(world, cancelled_with(world, [library(tmp_path / "libc.so", b"code")])[0])
+    for software in b"solver", b"other":
+        erase(world, cancel(shipping(world, software)))
+    assert is_stored(b"solver") and is_stored(b"other") == (state == "unreadable")
+    for key, data in on_their_way.items():
+        world.blobs.put(key, [data])
+    erase(world, cancel(old) if state == "unsaved" else old)
+    assert not world.blobs.keys("environments/")
 
 
 def test_a_leader_reads_the_older_jobs_once_for_each_copy_of_the_store(world, tmp_path, monkeypatch):

@@ -54,6 +54,13 @@ def attach(blobs: Blobs, job: str, owner: str, sha256: str, code_key: str) -> No
     blobs.delete([key for key in blobs.keys(code_key + FILES_SUFFIX) if key.startswith(f"{uploaded}.")])
 
 
+def leave(blobs: Blobs, job: str) -> set[str]:
+    """Removes the job's entries, and no pack. Returns the hashes of those of its packs that now have no user."""
+    notes = mapped_files.release(blobs, job, deletes=False, kind=ENVIRONMENTS)
+    packs = (note.removeprefix(f"jobs/{job}/") for note in notes)
+    return {pack.split("/")[1] for pack in packs if not mapped_files.has_user(blobs, pack)}
+
+
 def packs_of(blobs: Blobs, sha256: str) -> list[str]:
     return sorted(packs_with(INDEX, blobs.keys(f"{ENVIRONMENTS}{sha256}/")))
 

@@ -61,6 +61,13 @@ class Catalogue:
         refs = [] if entry.summary.state == "completed" else _record_of(self.load(entry)).checkpoints[-1:]
         return [ref for ref in refs if not ref.final]
 
+    def environment_needed_by(self, entry: Entry) -> str | None:
+        """The hash of the environment that the job has shipped, if it may run again."""
+        if entry.summary.state == "completed":
+            return None
+        spec = records.Loaded(self.load(entry).records).folder("specs", records.SpecRecord)[entry.id].spec
+        return spec.environment.sha256 if spec.environment else None
+
     def largest_first(self, view: View) -> Iterator[Entry]:
         return self._entries(view, self._tree.scan(view.root, "size/", backwards=True))
 
