@@ -164,6 +164,12 @@ MUTANTS = [
         ("control/core/keepers.py", "del plan.release[holder]", "pass"),
     ),
     mutant(
+        "copy-on-one-offer",
+        "A copy's two holders are not of one spot offer",
+        "tests/sim/test_spot.py::test_a_copy_outlasts_all_machines_of_the_jobs_commonest_offer",
+        (COPIES, "choose_keepers(machines, plan.lasting, plan.spot)", "choose_keepers(machines, plan.lasting)"),
+    ),
+    mutant(
         "end-awaits-save",
         "A job's end does not wait for a copy that is being saved",
         STORIES + "the_end_does_not_wait_for_a_copy_that_is_being_saved",
