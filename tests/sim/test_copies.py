@@ -194,6 +194,25 @@ def test_a_new_leader_keeps_a_copy_that_it_has_yet_to_hear_of(tell):
     assert story.await_recovery() == copy.ref.iteration
 
 
+def test_a_new_leader_hears_an_outside_holder_before_it_restarts_the_job(tell):
+    story = tell(workers=2, upload_s=100, iterations=40, least=1)
+    world = story.world
+    world.client.submit(3, 100, 3)
+    copy, (own,) = story.await_copies(1), story.machines
+    (outsider,) = set(copy.holders) - {own}
+    world.faults.crash_machine(own)
+    world.run(1)
+    world.faults.lose_every_controller(1)
+    uplink = world.cloud.agents[outsider].uplink
+    uplink.send, send = (lambda _: None), uplink.send
+    world.until(lambda: story.record.term > 1)
+    world.run(3)
+    uplink.send = send
+    attempt = world.judge.jobs[story.job].attempts
+    world.until(lambda: attempt[story.record.term].iterated_at)
+    assert attempt[story.record.term].restore == copy.ref.iteration > 0
+
+
 def test_a_job_whose_holders_are_all_drained_has_a_copy_elsewhere_by_the_time_they_go(tell):
     story = tell(iterations=80)
     copy, world = story.await_copies(), story.world

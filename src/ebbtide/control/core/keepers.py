@@ -25,7 +25,7 @@ from ebbtide.control.core.outbox import Outbox
 from ebbtide.protocol.control import CopyRef, CopyWidth
 from ebbtide.protocol.peer import HOLDERS
 from ebbtide.runtime.coordinator import copies
-from ebbtide.scheduler.ledger import Ledger
+from ebbtide.scheduler.ledger import SERVING, Ledger
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Plan
 
@@ -72,10 +72,23 @@ class Keepers:
             if is_needed and (now - self._held_since.setdefault(holder, now)) * self._speed < HOLD_S:
                 del plan.release[holder]
 
+    def awaits_holder(self, job: Job) -> bool:
+        """Whether the next attempt would lose the copy for want of a holder that has yet to dial a new leader.
+
+        That machine is heard or given up within seconds.
+        """
+        if not (copy := job.work.copy) or job.has_tasks or not job.has_unsaved_copy:
+            return False
+        ledger, unknown = self._ledger, set(copy.holders) - job.copies.keepers.keys()
+        is_unheard = any(one in ledger.by_state[state] for one in unknown - ledger.reachable for state in SERVING)
+        return is_unheard and len(unknown) > copy.spares
+
     def saver_for(self, job: Job) -> str | None:
         """The holder on which a job with no tasks must save its copy now, since a holder or the job is about to go."""
         record, copy = job.record, job.work.copy
         if not copy or job.has_tasks or not job.has_unsaved_copy or job.copies.saving_attempts >= MOST_SAVING_ATTEMPTS:
+            return None
+        if self.awaits_holder(job):
             return None
         holders = sorted(self._ledger.reachable.intersection(copy.holders), key=lambda one: (self._is_going(one), one))
         will_stop = record.failing or (record.state == "suspending" and not job.stopping.is_on_request)

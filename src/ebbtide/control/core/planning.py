@@ -165,6 +165,7 @@ class Planner:
         if demand := allocation.demand(job, now):
             demand.owner_quota = self._users.quota(job.owner)
             demand.turn = turn_of(now, job, places[job])
+            demand.busy |= self._keepers.awaits_holder(job)
         return demand
 
     def _hold_for_owners(self, now: float, queued: list[Job]) -> Work[set[Job]]:
