@@ -73,10 +73,30 @@ Waiting gains 1 to 2% of the money. Several types gain 0.05.
 **The late jobs.** Over 40 seeds, 4 of 320 were late on spot and none on demand. The one that we read through was a tight job whose replacement was a slower machine than its first, against which the simulator holds it. The wave itself cost it nothing.
 Remembering the speed of a machine that has gone changed little (3 late, and the worst worse), since no faster machine stands empty. It would have to buy one and try it.
 
+At full size, with 400 jobs for an hour and one seed each:
+
+| | money | machines reclaimed | rollbacks | late | worst |
+| --- | --- | --- | --- | --- | --- |
+| On demand alone | 0.755 | | 0 | 0 | 1.080 |
+| Four spot types | 0.282 | 580 | 0 | 1 | 1.110 |
+| One spot type, so 5% of the minutes are on demand | 0.311 | 573 | 0 | 3 | 1.249 |
+
+## Real solvers
+
+`python -m benchmarks.bill fewer-solvers --spot --seconds 150`, once, on a quiet VM with 32 AMD cores. Six jobs had about six machines of 4 cores, and the cloud's clock ran 8 times faster. Two waves took one machine each, which is a sixth.
+
+Every answer was right, and the worst stretch was 1.074. **Money was 0.426 of packed `mpiexec` on demand, against a target of 0.40,** or 0.335 of whole machines for each job. No on-demand machine was bought, so the miss is all in the minutes, which were 1.217 of packed:
+0.10 for boots, 0.05 empty, and 0.28 idle beside waiting ranks. The target needs 1.14. We have no on-demand run of this mix, so the waves' own part is not known; in simulation it is 0.04 to 0.05.
+
+**One job rolled back once, and we do not know why,** since the run's logs were not kept. At that speed a notice is 15 real seconds, and the seed gives the first replacement a boot of 11. An agent's start and the move take real time too, so a move that missed its notice is the first suspect.
+
 ## Copies
 
 A whole copy's partner is now of another offer, where the job has any such keeper. If two thirds or more of its machines are of one offer, outsiders join, one for each two machines. Coded copies deal each offer evenly over their groups,
 and outsiders are drawn by a hash in place of their names, since neighbouring names come from one launch. A coded copy on the job's own machines still falls if one offer has over three eighths of them.
+
+Waves in the whole-system simulation then failed two seeds of 300, through an older fault that outsiders make likelier. A new leader restarted a job before an outside holder had dialled in, since nothing waits for a machine that has no task of the job.
+The attempt had no address for it, and went back to the checkpoint. A job now waits for such a holder, but only if the copy is lost without it.
 
 ## The rows from EC2's guide
 
