@@ -1,0 +1,267 @@
+"""What `run`, `attach`, `logs`, `wait` and `submit --array` print, bring back and exit with."""
+
+# ruff: noqa: B023 (`Record.check` calls its function at once)
+
+import itertools
+import math
+import re
+from collections import Counter, defaultdict
+
+from tests.load import models
+from tests.load.record import ENDED, has_ended_for, unedited
+
+
+def streams(text):
+    found = defaultdict(list)
+    for line in text.splitlines():
+        if line[:2] in ("O ", "E ") and line.split()[1].isdigit():
+            found[int(line.split()[1]), 1 + (line[0] == "E")].append(line)
+    return found
+
+
+def check_printed(record, name, life, text, where, least=None, most=None, only=(1, 2), gaps=False):
+    """Each stream is the start of what the model prints. `least` and `most` are counts of iterations."""
+    first, end = record.extent(life)
+    m, got = record.model(life), streams(text)
+    bounds = [
+        m.printed(first, n) if n is not None and (n == end or life[0] not in record.programs) else None
+        for n in (least, most)
+    ]
+    for stream, want in m.printed(first, end).items():
+        have, want = got[stream], want * (stream[1] in only)
+        if have and least != end and len(have) <= len(want) and want[len(have) - 1].startswith(have[-1]):
+            have = [*have[:-1], want[len(have) - 1]]  # a save may fall in mid-line
+        if gaps:
+            record.check(name, set(have) <= set(want) or "E " in text, lambda: where)
+            continue
+        at = next((n for n, line in enumerate(have) if want[n : n + 1] != [line]), None)
+        record.check(
+            name,
+            at is None,
+            lambda: (
+                f"{where} {stream} line {at}: {[one[:40] for one in have[max(0, at - 1) : at + 2]]} for "
+                f"{[one[:40] for one in want[max(0, at - 1) : at + 2]]}"
+            ),
+        )
+        record.check(
+            f"{name} (none lost)",
+            not bounds[0] or not want or len(have) >= len(bounds[0][stream]),
+            lambda: f"{where} {stream} {len(have)} of {len(bounds[0][stream])}",
+        )
+        record.check(
+            f"{name} (none unsaved)",
+            not bounds[1] or len(have) <= len(bounds[1][stream]),
+            lambda: f"{where} {stream} {len(have)} of {len(bounds[1][stream])}",
+        )
+
+
+def check_commands(record):
+    for id, ran in record.ran.items():
+        case, where = record.programs[id]["case"], f"{id} {record.when(ran)} exit {ran['code']}"
+        own = [line for line in ran["err"].splitlines() if line[:2] != "E "]
+        if ran["given_up"] or any(a < ran["at"] for a, _, _ in record.effects(id, "delete")):
+            stopped = [
+                s
+                for born in record.lives[id]
+                for s in record.seen[id, born]
+                if s["state"] in ENDED and s["at"] < ran["at"] - 60
+            ]
+            record.check(
+                "`run` exits when its job ends",
+                not ran["given_up"] or not stopped or list(record.effects(id, "resume")),
+                lambda: where,
+            )
+            continue
+        if not record.lives[id]:
+            record.check(
+                "`run` submits",
+                re.search("to start after|no job|being taken down", ran["err"])
+                or record.faults_near(ran["began"], ran["at"], "controllers|garages|records|down|black"),
+                lambda: f"{where} {own[-3:]}",
+            )
+            continue
+        life = id, record.lives[id][0]
+        m, seen, ended = record.model(life), record.seen[life], ran["code"] == case["status"]
+        cancelled = (
+            any(a < ran["at"] for a, _, _ in record.effects(id, "cancel"))
+            or record.awaited(id)
+            or case["outside"] == "stray"
+        )
+        limited = any(s["limits"]["max_time_s"] or s["limits"]["max_cost"] for s in seen) or record.faults_near(
+            ran["began"], ran["at"], "down"
+        )
+        record.check(
+            "the exit status of `run`",
+            ended
+            or (ran["code"] == 1 and cancelled)
+            or (ran["code"] == 75 and limited)
+            or -ran["code"] in ran["signalled"],
+            lambda: f"{where} {own[-4:]}",
+        )
+        if ran["code"] == 75 and "was shut down" in ran["err"]:
+            down = max(
+                (
+                    e["at"]
+                    for e in record.events
+                    if e["kind"] == "strike" and e["what"] == "down" and e["at"] < ran["at"]
+                ),
+                default=0,
+            )
+            gone = min(
+                e["at"]
+                for e in [*record.events, {"words": ["down"], "at": math.inf}]
+                if e.get("words") == ["down"] and e["at"] > down
+            )
+            record.check("`run` exits at `down`, and not at the next `up`", ran["at"] < gone + 1, lambda: where)
+        record.check(
+            "its own lines are marked",
+            all(line.startswith("ebbtide: ") for line in own if "ibrar" not in line),
+            lambda: f"{where} {[one for one in own if not one.startswith('ebbtide: ')][:5]}",
+        )
+        record.check(
+            "standard output is the program's",
+            all(line[:2] in ("O ", "K ", "C ", "T ") for line in ran["out"].splitlines()),
+            lambda: where,
+        )
+        check_printed(record, "the output of `run`", life, ran["out"], where, 10**6 if ended else None, only=[1])
+        check_printed(record, "the output of `run`", life, ran["err"], where, 10**6 if ended else None, only=[2])
+        files, want = unedited(ran["files"]), m.files() | {"deck.txt": models.SHIPPED["deck.txt"]}
+        want |= {f".ebbtide-kept/{id}/{name}": models.SHIPPED[name] for name in ("stale.txt", "notes.txt")}
+        if case["outside"] == "stray" and not any(
+            "unsaved" in c["body"] for c in record.posts[id] if c["op"] == "resume" and c["began"] < ran["at"]
+        ):
+            record.check(
+                "a change outside the job's own places stops it first", not ended and not ran["outside"], lambda: where
+            )
+        if ended and case["outside"] == "own":
+            record.check("an --own folder comes back", ran["outside"] == m.outside(), lambda: where)
+        if ended and ran["attached"]:
+            record.tried["`attach` loses and doubles nothing (see the output of `run`)"] += 1
+        if ended:
+            record.check(
+                "the files that come back",
+                files == want,
+                lambda: f"{where} {[n for n in {*files, *want} if files.get(n) != want.get(n)]}",
+            )
+        elif (
+            not list(record.effects(id, "resume"))
+            and not (ran["code"] < 0 and ran["attached"] and "cancel" not in ran["err"])
+            and not re.search("may still be running|broke.*\n.*cancelled after", "\n".join(own))
+        ):
+            steps, out = [files.get(f"rank{r}/log.txt", "").count("\n") for r in range(m.blocks)], streams(ran["out"])
+            whole = all(
+                m.log(r).startswith(files.get(f"rank{r}/log.txt", "")) and abs(len(out[r, 1]) - steps[r] / 3) < 2
+                for r in range(m.blocks)
+            )
+            record.check(
+                "a stopped program's files and output are of one moment",
+                whole and max(steps) - min(steps) <= 1,
+                lambda: f"{where} {steps} {[len(v) for v in out.values()]}",
+            )
+    for e in (e for e in record.events if e["kind"] == "unsaved" and len(record.lives[e["job"]]) == 1):
+        life = e["job"], record.lives[e["job"]][0]
+        if any(s["at"] < e["began"] and has_ended_for(record, s, e["at"]) for s in record.seen[life]):
+            for name, want in record.model(life).outside().items():  # a rollback may repeat lines there
+                record.check(
+                    "an unsaved file has every line, and no other",
+                    set(e["files"].get(name, "").splitlines()) == set(want.splitlines()),
+                    lambda: f"{e['job']} {record.when(e)} {name}",
+                )
+    for e in record.of("followed"):
+        id, where = e["job"], f"{e['job']} {record.when(e)} {e['words']} exit {e['code']}"
+        if (
+            e["given_up"]
+            or len(record.lives[id]) != 1
+            or any(a < e["at"] for a, _, _ in record.effects(id, "delete"))
+            or not record.full(life := (id, record.lives[id][0]))
+        ):
+            continue
+        seen, end = record.seen[life], record.extent(life)[1]
+        stops = (
+            list(record.effects(id, "cancel", "resume"))
+            or record.awaited(id)
+            or any(s["state"] == "failed" or s["stop_cause"] in ("limit", "shutdown") for s in seen)
+        )
+        away = e["code"] == 75 and record.faults_near(e["began"], e["at"], "controllers|records|down|black|garages")
+        whole = end if not stops and not away and not record.faults_near(e["began"], e["at"], "down") else None
+        if e["words"] == ["wait"]:
+            later = [s for s in seen if s["asked"] > e["at"]]
+            record.check(
+                "`wait` exits as the job did",
+                all(s["state"] == "completed" for s in later) if e["code"] == 0 else whole is None,
+                lambda: f"{where} {e['err'][-300:]}",
+            )
+            continue
+        record.check("a follower succeeds", e["code"] == 0 or away, lambda: f"{where} {e['err'][-400:]}")
+        if "--saved" in e["words"]:
+            check_printed(record, "`logs --follow --saved`", life, e["out"], where, whole)
+            continue
+        want, at = record.model(life).printed(*record.extent(life)), Counter()
+        for part in re.split(r"(?m)^ebbtide: rollback: .*\n", e["out"]):
+            for stream, have in streams(part).items():
+                have = have[:-1] if have[-1] not in want[stream] else have
+                start = want[stream].index(have[0]) if have and have[0] in want[stream] else 0
+                good = start <= at[stream] and have == want[stream][start : start + len(have)]
+                record.check(
+                    "`logs --follow` marks rollbacks and gaps",
+                    good or "are missing here" in part,
+                    lambda: f"{where} {stream} from {start}, after {at[stream]}",
+                )
+                at[stream] = start + len(have) if have else at[stream]
+        record.check(
+            "`logs --follow` gives all", whole is None or all(at[s] == len(want[s]) for s in want), lambda: where
+        )
+    for e in record.of("array"):
+        made = {id for (id, _), seen in record.seen.items() if seen[0]["name"].startswith(e["name"] + "-")}
+        excused = e["who"] == "wall" or (
+            e["code"] and record.faults_near(e["began"], e["at"], "controllers|records|down|black|garages")
+        )
+        record.check(
+            "an array makes each job once",
+            made <= set(e["ids"]) and (e["out"].split() == e["ids"] or excused),
+            lambda: f"{record.when(e)} {made} {e['out']} {e['err'][-300:]}",
+        )
+
+
+def check_syncs(record):
+    """`run` brings a program's files back at every save, so its logs only grow, and keep up with what others fetch."""
+    samples, fetches = defaultdict(list), defaultdict(list)
+    for sample in record.of("synced"):
+        samples[sample["job"]].append(sample)
+    for read in record.of("read"):
+        if read["op"] == "files" and read.get("value"):
+            fetches[read["job"]].append(read)
+    for id, taken in samples.items():
+        if len(record.lives[id]) != 1:
+            continue
+        m, seen = record.model(life := (id, record.lives[id][0])), record.seen[life]
+        steady = not any(s["state"] in ("failed", "cancelled") for s in seen) and not any(
+            e["job"] == id for e in record.of("signal")
+        )
+        for earlier, sample in itertools.pairwise(taken):
+            where = f"{id} {record.when(sample)}"
+            logs = [sample["files"].get(f"rank{r}/log.txt", "") for r in range(m.blocks)]
+            record.check(
+                "a synced file is the start of the whole",
+                all(m.log(r).startswith(log) for r, log in enumerate(logs)),
+                lambda: where,
+            )
+            if steady and not list(record.effects(id, "resume")):
+                record.check(
+                    "a synced file only grows",
+                    all(sample["files"].get(name, "").startswith(text) for name, text in earlier["files"].items()),
+                    lambda: where,
+                )
+            due = [read for read in fetches[id] if read["at"] < sample["began"] - 30]
+            if (
+                steady
+                and due
+                and not record.faults_near(
+                    sample["began"] - 30, sample["began"], "contr|etcd|garage|cut|black|down", 10
+                )
+            ):
+                record.check(
+                    "`run` syncs at every save",
+                    len(logs[0]) >= len(due[-1]["value"].get("rank0/log.txt", "")),
+                    lambda: where,
+                )
