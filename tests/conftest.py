@@ -30,6 +30,7 @@ QUICK_FOLDERS = {
     "copies",
     "docs",
     "fabric",
+    "load",
     "runtime",
     "scheduler",
     "sim",

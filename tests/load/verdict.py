@@ -37,6 +37,14 @@ def report(record, verbosity):
     print(f"{len(record.seen)} jobs ({len(record.programs)} programs), {resizes} resizes, {rollbacks} rollbacks")
     print(f"{len(record.calls)} requests, {len(record.of('read'))} reads of saved data")
     print(f"{len(record.faults)} faults: {dict(Counter(f['what'] for f in record.faults))}")
+    copies = [
+        note
+        for path in record.out.glob("history/controller-*")
+        for note in path.read_text().splitlines()
+        if '"e":"copy"' in note
+    ]
+    coded = sum('"spares":1,' not in note for note in copies)
+    print(f"{len(copies)} fast copies, of which {coded} would outlast several machines")
     for name, tries in sorted(record.tried.items()):
         if (broken := record.broken.get(name, ())) or verbosity:
             print(f"{'BROKEN' if broken else 'held  '} {name}: {len(broken)} of {tries}")

@@ -1,0 +1,39 @@
+# Checking clients' records against the manual
+
+The simulation and the audit judge the system from inside: they believe what its processes note. A user sees only replies, output and files.
+`tests/load` therefore records every request and reply of a dozen clients while parts fail, and judges that record alone.
+Its two jobs are integer recurrences in which each value depends on all earlier ones of all ranks, and on a variable, a file and the input.
+So a model with no product code knows every line, file and state for any iteration, and one lost or repeated step changes all that follows.
+
+## What is promised, and what checks it
+
+| promise | where | check |
+| --- | --- | --- |
+| One map; safe release; no leaked machine | architecture | Left to `audit`, which each run ends with. A breach would also change the answers. |
+| The same bits, whatever the sizes, moves and crashes; spare ranks and shared cores too | architecture | Results, states, arrays, output and files equal the model's. |
+| Saved work never goes back, and is of one boundary | architecture | `saved` never falls; each fetch is of one iteration between the `saved` before it and after it. |
+| One loss goes back only to the fast copy | architecture | `check_losses` |
+| A long notice loses no work, since the job moves or saves | scaling | `check_losses` |
+| Failures of controllers, stores and the cloud roll nothing back; no job fails of them; all complete afterwards | operating | `check_status`, `check_pace`, `check_pool` |
+| A key takes effect at most once; a status shows every answered request | api | Pins, limits and shares are read as registers; each key has one fate. |
+| A job stops or goes on only on request, and saves first; limits hold | managing | `check_status` |
+| Listings lose and repeat no job; a deleted job stays deleted and leaves nothing | api, managing | `check_lists`, `check_pool` |
+| A pipe gets each line once, also across SIGHUP or SIGKILL and `attach`; the exit status is the program's | programs | `check_commands` |
+| Files come back at every save; overwritten ones are kept; `--own` and `--folders each` come back | files | `check_commands`, `check_syncs` |
+| A change elsewhere stops the job first; `--unsaved` may only repeat lines | files | `check_commands` |
+| Edits are durable, applied once and in order, and at the same iteration after a rollback | files | `check_edits` |
+| A shipped environment needs no original | programs | The original is removed after the submission. |
+| Only preemptible jobs are preempted; `--after`; quotas; arrays | managing | `check_queue` |
+| Tokens, roles and shares | security | `check_people` |
+| The bill is the cloud's, in all and by market | scaling | `check_pool` |
+
+Not checked here: lateness and savings, thrash, a job's size in a shortage, the order of the queue, which offers are bought, money, the rules of shipping,
+`--files-from`, `batch`, full or damaged stores, isolation, backups, upgrades, and every provider but the simulated one.
+Links to machines can be cut only by the simulated cloud, and one host cannot drop unsynced writes.
+
+## Choices
+
+- **Edits do not enter the answer.** A program gets an edit earlier in its run after a rollback, so no model could know its result. The jobs print what they find.
+  Replacing a file twice looks the same as once, so rank 0 removes one file of each edit, and a second delivery prints it again.
+- **Bounds on time are wide,** since the host may be busy. They catch a job that stands still, and say nothing of the manual's figures.
+- **A checker that cannot fail is worth nothing.** `spoil` changes one event of a sound record in 22 ways, and a test keeps a record for that.
