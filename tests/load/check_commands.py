@@ -127,6 +127,8 @@ def check_commands(record):
         check_printed(record, "the output of `run`", life, ran["err"], where, 10**6 if ended else None, only=[2])
         files, want = unedited(ran["files"]), m.files() | {"deck.txt": models.SHIPPED["deck.txt"]}
         want |= {f".ebbtide-kept/{id}/{name}": models.SHIPPED[name] for name in ("stale.txt", "notes.txt")}
+        if case["status"]:  # the list by which a resumed job knows the files of its own ending
+            files.pop(f".ebbtide-kept/{id}.later", None)
         if case["outside"] == "stray" and not any(
             "unsaved" in c["body"] for c in record.posts[id] if c["op"] == "resume" and c["began"] < ran["at"]
         ):

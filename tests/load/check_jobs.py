@@ -129,9 +129,13 @@ def check_status(record):
                     lambda: f"{id} {record.when(s)} {request['key']} {s['workers']} workers on {s['claim']}",
                 )
                 if s["rollbacks"] == 0 and s["term"] == 1:
+                    # A new leader gives no reason until the coordinator has reported, so the one before holds.
+                    told = [
+                        o["reason"] for o in seen if o["asked"] <= s["asked"] and "not yet reported" not in o["reason"]
+                    ]
                     record.check(
                         "a pinned job stays",
-                        s["workers"] == s["pinned"] or "changing" in s["reason"],
+                        s["workers"] == s["pinned"] or "changing" in s["reason"] + "".join(told[-1:]),
                         lambda: f"{id} {record.when(s)} {s['workers']} pinned {s['pinned']}: {s['reason']}",
                     )
             if (
