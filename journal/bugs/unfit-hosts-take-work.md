@@ -14,6 +14,15 @@ A host that lacks a job's Python ends only the attempt, so a job whose Python is
 
 Slurm is told to leave out the nodes of machines that were of no use to a job within the hour, if `sbatch --test-only` says that enough others are free at once. Otherwise a request could wait for ever beside an idle node that is sound.
 
-**Still open.** A job may span hosts of two processor classes or modes. Putting those in the arithmetic fingerprint would strand saved jobs, and refuse fixed jobs that run rightly today.
+**Processors.** We first left these open, and took the harm to be a declined move. It is worse. Two processors can compute alike and yet differ in an instruction, and a job then began on both.
+We ended one of its two hosts, and offered another like the survivor. The job was still `recovering` 40 s later, since half of its ranks fitted no host. Spot pools of several types make such a mix ordinary.
+The class of the processor is now a part of the arithmetic fingerprint, so admission, buying, placing and moving all heed it with no new rule.
 
-**Test.** `tests/cloud/test_connectors.py`, `tests/cloud/test_slurm.py`, `tests/control/test_bad_hosts.py` and `tests/scheduler/test_bad_machines.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.
+| what had stood in the way | now |
+| --- | --- |
+| Saved jobs would be stranded, since their fingerprints lack the part. | Such a job matches any instructions, and takes on those of its next machines. In a mixed pool those may be the wrong ones, and `resume --new-arithmetic` then lets it choose again. |
+| A fixed job that ran rightly on two kinds now waits, by name, if neither has the cores. | Accepted, with an upgrade step. It could not count on recovering from the loss of a machine. |
+
+**Still open.** A job may span hosts of two modes. The mode does not belong in the fingerprint, since a plain rank can go on with namespaces, and allowing those on a host would then strand its jobs.
+
+**Test.** `tests/arithmetic/test_unlike_hosts.py`, `tests/cloud/test_connectors.py`, `tests/cloud/test_slurm.py`, `tests/control/test_bad_hosts.py` and `tests/scheduler/test_bad_machines.py`; for the rest, `tests/known_issues/test_unfit_hosts.py`.

@@ -54,6 +54,27 @@ def test_a_job_stays_off_an_unlike_host_until_its_owner_says_otherwise(site, tmp
     assert site.digest(heir) == right
 
 
+OTHER_PROCESSOR = """
+from ebbtide.snapshot import x86_64
+x86_64.processor_class = lambda cpuinfo: "OtherVendor sse2"
+"""
+
+
+def test_no_job_spans_hosts_that_compute_alike_but_cannot_restore_each_others_ranks(site, tmp_path):
+    (other := tmp_path / "other").mkdir()
+    (other / "sitecustomize.py").write_text(OTHER_PROCESSOR)
+    right = site.right_digest()
+    site.host("own")
+    site.host("other", {"PYTHONPATH": str(other)})
+    site.brake.touch()
+    job = site.submit(4)
+    assert "instructions is " in site.waits_for_a_match(job)
+    site.host("like")
+    eventually(lambda: site.client.job(job).saved)
+    site.brake.unlink()
+    assert site.digest(job) == right
+
+
 LIBRARY_USER = """
 import contextlib, os, time
 import ebbtide

@@ -17,7 +17,7 @@ def test_no_job_spans_hosts_between_which_ranks_cannot_move():
         def _entries(self):
             entries = super()._entries()
             report = entries[0].report
-            entries[0].report = structs.replace(report, traits=structs.replace(report.traits, processor="other"))
+            entries[0].report = structs.replace(report, traits=structs.replace(report.traits, mode="namespaces"))
             return entries
 
     rack = Unlike(odd=1, a=1, b=1)

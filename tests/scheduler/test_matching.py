@@ -5,8 +5,10 @@ import random
 
 import pytest
 
+from ebbtide.scheduler.admit_arithmetic import Matching
 from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Cause, Stage
+from ebbtide.scheduler.sizes import Sizes
 from tests.scheduler.rig import SLOTS, Pool
 
 OLD, NEW = "blas: Haswell; blas probe: 1", "blas: SkylakeX; blas probe: 2"
@@ -156,3 +158,13 @@ def test_a_running_job_leaves_for_machines_that_differ_only_in_a_library_that_it
     pool.preempt(first := job.coordinator)
     pool.run(110)
     assert (first not in job.machines and job.size == 2) == may_leave
+
+
+@pytest.mark.parametrize(("own", "matches"), [(OLD, True), (f"instructions: other; {OLD}", False), (NEW, False)])
+def test_a_job_of_a_release_that_named_no_instructions_takes_on_those_of_its_next_machines(own, matches):
+    pool = Pool()
+    pool.delivers = lambda: f"instructions: usual; {OLD}"
+    job = pool.start("job", 2)
+    job.stage, job.arithmetic = Stage.RECOVERING, own
+    (demand,) = Matching().match(pool.now, pool.ledger, Sizes(pool.ledger), [job.demand()]).jobs
+    assert demand.arithmetic == (pool.delivers() if matches else own)

@@ -8,6 +8,7 @@ from collections.abc import Collection, Mapping
 
 Fingerprint = str
 
+INSTRUCTIONS = "instructions"  # the part that names the processors among which a rank can move. 0.5.0 had none
 _PROBE = " probe"  # ends the name of each part that is a checksum of computed results
 
 

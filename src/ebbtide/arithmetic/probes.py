@@ -17,7 +17,7 @@ from numpy.lib.introspect import opt_func_info
 from numpy.typing import NDArray
 from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 
-from ebbtide.arithmetic.fingerprint import Fingerprint, compose, parts, split
+from ebbtide.arithmetic.fingerprint import INSTRUCTIONS, Fingerprint, compose, parts, split
 from ebbtide.arithmetic.libraries import installed_version
 
 # Their versions count where they are installed. They are not imported, which would take seconds.
@@ -66,8 +66,9 @@ def _installed() -> dict[str, str]:
 class LiveFingerprint:
     """A fingerprint that follows the libraries as they are installed, upgraded or removed."""
 
-    def __init__(self) -> None:
-        self._folders, self._fingerprint = folder_times(), measure()
+    def __init__(self, instructions: str) -> None:
+        self._folders, (facts, probes) = folder_times(), split(measure())
+        self._fingerprint = compose({INSTRUCTIONS: instructions} | facts, probes)
 
     def read(self) -> Fingerprint:
         if (folders := folder_times()) != self._folders:

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 
 from msgspec import structs
 
-from ebbtide.arithmetic.fingerprint import Fingerprint, difference, without
+from ebbtide.arithmetic.fingerprint import INSTRUCTIONS, Fingerprint, difference, without
 from ebbtide.scheduler.admit import admit
 from ebbtide.scheduler.admit_queue import Queue
 from ebbtide.scheduler.ledger import Ledger
@@ -147,7 +147,7 @@ class _MixedPass:
 
     def _arithmetic(self, demand: Demand) -> Fingerprint:
         """A job that has a choice takes one that has room for it, or else the one that the cloud now delivers."""
-        own, unused = demand.arithmetic, demand.unused_libraries
+        own, unused = demand.arithmetic, _parts_that_may_differ(demand)
         if own and not unused:
             return own
         staying = [machine for machine in demand.members if machine in self._up]
@@ -223,7 +223,7 @@ class _MixedPass:
     def _explain(self, demand: Demand, kind: Fingerprint, slots: int, search: _Search) -> str:
         reason = f"it wants {demand.size} workers, and machines that compute alike have {slots} slots for it"
         if kind and search.found:
-            wanted, found = (without(each, demand.unused_libraries) for each in (kind, search.found))
+            wanted, found = (without(each, _parts_that_may_differ(demand)) for each in (kind, search.found))
             reason += f"; on the others, {difference(wanted, found) or difference(kind, search.found)}"
         if math.isinf(search.retry_at):
             reason += "; no more machines are launched for it until it is suspended and resumed"
@@ -231,6 +231,12 @@ class _MixedPass:
             return reason
         first = "suspend it, then " if demand.stage is Stage.RUNNING else ""
         return f"{reason}; to accept the others, {first}run `ebbtide resume {demand.job} --new-arithmetic`"
+
+
+def _parts_that_may_differ(demand: Demand) -> Sequence[str]:
+    """A job of an earlier release takes on the instructions of the machines that it next runs on."""
+    is_older = f"{INSTRUCTIONS}: " not in demand.arithmetic
+    return (*demand.unused_libraries, INSTRUCTIONS) if is_older else demand.unused_libraries
 
 
 def _share(demand: Demand) -> float:

@@ -1,6 +1,7 @@
 """Reads /proc."""
 
 import functools
+import hashlib
 import itertools
 import os
 import re
@@ -75,6 +76,11 @@ def stat(pid: int) -> dict[int, bytes]:
 def processor_class() -> str:
     with open("/proc/cpuinfo") as file:  # only the first processor's part, since each part is slow to read
         return x86_64.processor_class(dict(_FIELD.findall("".join(itertools.takewhile(str.strip, file)))))
+
+
+def processor_name() -> str:
+    """A short name for the processor's class."""
+    return f"{processor_class().split()[0]}-{hashlib.sha256(processor_class().encode()).hexdigest()[:6]}"
 
 
 def position_and_flags(tid: int, descriptor: int) -> tuple[int, int]:

@@ -247,7 +247,8 @@ _INSTRUCTIONS = re.compile(
 
 def processor_class(cpuinfo: Mapping[str, str]) -> str:
     """Libraries choose their code once, so a rank stays among processors of one vendor with the same instructions."""
-    return " ".join([cpuinfo["vendor_id"], *sorted(filter(_INSTRUCTIONS.match, cpuinfo["flags"].split()))])
+    flags = filter(_INSTRUCTIONS.match, cpuinfo.get("flags", "").split())
+    return " ".join([cpuinfo.get("vendor_id", "other"), *sorted(flags)])
 
 
 def call_code(name: str) -> bytes:

@@ -1,6 +1,5 @@
 """What this host has, and what it cannot do."""
 
-import hashlib
 import math
 import os
 from collections.abc import Iterator, Mapping
@@ -11,7 +10,7 @@ from pathlib import Path
 from ebbtide.base import control_groups
 from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
-from ebbtide.snapshot import fence
+from ebbtide.snapshot import fence, procfs
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from ebbtide.store.blobs import MARKS
@@ -33,7 +32,7 @@ def measure(slots: int | None, memory_bytes: int | None) -> Traits:
         slots=slots,
         memory_bytes=memory_bytes or int(memory * min(slots / cores, 1)),
         mode=host.mode.value,
-        processor=f"{host.processor.split()[0]}-{hashlib.sha256(host.processor.encode()).hexdigest()[:6]}",
+        processor=procfs.processor_name(),
         weighs_ranks=control_groups.own_group() is not None,
         release=metadata.version("ebbtide"),
         link_version=handshake.VERSION,
