@@ -116,6 +116,7 @@ def test_the_command_has_its_own_input_variables_and_status(tmp_path):
     [
         ("{mpiexec} -n 1 {rank} : -n 1 env -u LD_PRELOAD {rank}", "only 1 of 2 ranks were seen"),
         ("{mpiexec} -n 1 {rank} && {mpiexec} -n 2 {rank}", "one mpirun, mpiexec or srun at a time"),
+        ("MPI4PY_LIBMPI=libmpi.so.40 {mpiexec} -n 2 {rank}", "that of the program's own MPI"),
     ],
 )
 def test_it_gives_no_figure_unless_it_saw_just_one_jobs_ranks(tmp_path, script, complaint):

@@ -154,6 +154,8 @@ static void become_a_rank(void) {
     const char* sizes[] = {"SLURM_STEP_NUM_TASKS", "PMI_SIZE", "OMPI_COMM_WORLD_SIZE"}; /* the last that is set counts */
     for (size_t at = 0; at < sizeof sizes / sizeof *sizes; at++)
         if (getenv(sizes[at])) launched_ranks = atol(getenv(sizes[at]));
+    /* Open MPI does not know MPICH's launcher, so under that each process is a job of one rank. */
+    if (find("ompi_mpi_comm_world") && !getenv(sizes[0]) && !getenv(sizes[2])) launched_ranks = 1;
     char host[HOST_NAME_MAX + 1] = "";
     gethostname(host, HOST_NAME_MAX);
     rank_pid = getpid();

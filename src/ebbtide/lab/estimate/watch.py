@@ -48,7 +48,7 @@ def read_logs(folder: Path) -> list[NDArray[np.float64]]:
     if launched != {len(logs)}:
         raise UnseenError(
             f"{len(logs)} processes called MPI, but their launchers started at most {max(launched)} at once."
-            " Watch one mpirun, mpiexec or srun at a time"
+            " Watch one mpirun, mpiexec or srun at a time, and use that of the program's own MPI"
         )
     return logs
 
