@@ -82,6 +82,11 @@ def test_a_slurm_script_runs_unchanged_even_with_windows_line_ends(shared_cluste
     assert not list(case.glob(".ebbtide-copy*"))
 
 
+def test_an_empty_script_is_refused_as_under_slurm(case):
+    write(case, {"job.sh": "\n"})
+    assert "job.sh is empty" in run_command("batch", "job.sh", cwd=case, status=2).stderr
+
+
 def test_workers_is_the_fixed_size_of_the_jobs_that_have_more_ranks(shared_cluster, case):
     write(case, {"job.sh": "srun -n 1 sh -c 'echo 10 > mesh'\nmpiexec -n 5 ./solver"})
     run_command("batch", "--wait", "--workers", "2", "-J", "spare", "job.sh", cwd=case)
