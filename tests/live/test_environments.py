@@ -188,6 +188,7 @@ def test_a_python_job_and_a_script_run_in_a_virtual_environment_of_their_project
     ours = f"import site; site.addsitedir({sysconfig.get_path('purelib')!r})\n"
     write(packages, {"ours.pth": ours, "only_here.py": "SIZE = 41"})
     write(case, {"grow.py": "import only_here\n" + GROW.replace('{"size": 0}', '{"size": only_here.SIZE}')})
+    assert run_command("check", "grow.py:Grow", "--environment", ".venv", cwd=case).returncode == 0
     client.set_pool(max_machines=0)
     options = "--environment", ".venv", "--parsable", "-C", cluster.directory
     job = run_command("submit", "grow.py:Grow", *options, cwd=case).stdout.strip()
@@ -197,6 +198,17 @@ def test_a_python_job_and_a_script_run_in_a_virtual_environment_of_their_project
     client.set_pool(max_machines=2)
     assert client.result(client.wait(job, PATIENCE_S).id) == 42
     assert printed(client, script) == f"{case}/.venv 41\n"
+
+
+@pytest.mark.long
+def test_check_runs_a_program_in_a_read_only_copy_of_it(case):
+    software = make_environment(case / "env")
+    options = "check", "--environment", "env", "-n", "2", "--", "sh", "-ec"
+    steps = "for step in $(seq 40); do [ $(look-up) = 7 ]; sleep 0.1; done"
+    said = run_command(*options, steps, cwd=case).stdout
+    assert "can be moved" in said and "exits with status" not in said
+    assert "read-only" in run_command(*options, "echo 1 > env/share/table", cwd=case, status=1).stderr
+    assert (software / "share/table").read_text() == "7\n"
 
 
 def test_what_is_no_environment_or_holds_the_job_is_refused_by_name(tmp_path, case):

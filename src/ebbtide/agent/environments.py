@@ -12,6 +12,7 @@ import tempfile
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import IO
 
 import xxhash
 
@@ -56,7 +57,13 @@ def fetch(store: RetryingStore, folder: Path) -> None:
         except BaseException:
             _empty(folder)
             raise
-        make_mark(_mark_of(folder), folder / TREE)
+
+
+def unpack(archive: IO[bytes], folder: Path) -> None:
+    shipping.unpack(archive, folder / TREE)
+    for path in (path for path in _paths_in(folder) if not os.path.islink(path)):  # ranks may have another account
+        os.chmod(path, 0o755 if os.stat(path).st_mode & 0o100 else 0o644)
+    make_mark(_mark_of(folder), folder / TREE)
 
 
 def _download(store: RetryingStore, folder: Path) -> None:
@@ -71,10 +78,7 @@ def _download(store: RetryingStore, folder: Path) -> None:
                 with suppress(BlobsError):  # so that the next submission uploads it again
                     store.blobs.delete([pack + OPEN])
                 continue
-            shipping.unpack(archive, folder / TREE)
-        for path in (path for path in _paths_in(folder) if not os.path.islink(path)):  # ranks may have another account
-            os.chmod(path, 0o755 if os.stat(path).st_mode & 0o100 else 0o644)
-        return
+            return unpack(archive, folder)
     raise DamagedError(
         f"the job's environment is lost: {damage}. Submit any job with the same environment, and resume this one",
         damage.is_missing,

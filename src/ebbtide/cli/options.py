@@ -207,6 +207,9 @@ priority_option = click.option(
     type=click.IntRange(-MAX_PRIORITY, MAX_PRIORITY),
     help="The highest priority starts first. Only an operator may go above 0, which is the default.",
 )
+environment_option = click.option(
+    "--environment", metavar="DIR", help="Ship this conda or virtual environment, and run in it. Hosts keep it."
+)
 folders_option = click.option(
     "--folders",
     type=click.Choice(get_args(Folders)),

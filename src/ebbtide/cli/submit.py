@@ -17,6 +17,7 @@ from ebbtide.cli.options import (
     Command,
     Number,
     env_option,
+    environment_option,
     folders_option,
     json_option,
     max_cost_option,
@@ -84,9 +85,7 @@ _JOB_OPTIONS = [
     ),
     click.option("--array", metavar="0-19", help="Submit a job for each of these numbers, which replaces {index}."),
     env_option,
-    click.option(
-        "--environment", metavar="DIR", help="Ship this conda or virtual environment, and run in it. Hosts keep it."
-    ),
+    environment_option,
     folders_option,
     own_option,
     unsaved_option,

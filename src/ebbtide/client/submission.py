@@ -40,6 +40,7 @@ from ebbtide.job.spec import (
     Interpreter,
     JobSpec,
     Limits,
+    Program,
     Variables,
 )
 from ebbtide.job.targets import locate_class, package_root
@@ -190,8 +191,7 @@ def prepare(
         config = structs.replace(config, threads=threads)
         remarks.append(f"Each worker takes {threads} cores, as OMP_NUM_THREADS asks; --threads chooses another number")
     software = NO_ENVIRONMENT if config.environment is None else locate(config.environment)
-    if software.roots:
-        variables |= {"PATH": _with_first(software.roots[0] / "bin", variables.get("PATH", os.defpath))}
+    variables |= software.activating(variables)
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
         return _prepare_program(config, config.command, environment, planning, software, packing)
@@ -239,11 +239,8 @@ def prepare(
     return with_files(submission, chosen, built.inputs, packing(software))
 
 
-def _with_first(folder: Path, search_path: str) -> str:
-    """As activating an environment would do, unless that has been done."""
-    return (
-        search_path if folder in (Path(one).resolve() for one in search_path.split(":")) else f"{folder}:{search_path}"
-    )
+def with_shipped_python(program: Program, software: Located) -> Program:
+    return structs.replace(program, python=program.python and _as_shipped(program.python, software))
 
 
 def _as_shipped(python: Interpreter, software: Located) -> Interpreter:
@@ -283,7 +280,7 @@ def _prepare_program(
     program, files = plan_program(
         command, directory, config.include, config.stdin, environment.variables, planning, own, software
     )
-    program = structs.replace(program, python=program.python and _as_shipped(program.python, software))
+    program = with_shipped_python(program, software)
     spec = structs.replace(spec, program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others
         environment = structs.replace(environment, packages=program.python.packages)

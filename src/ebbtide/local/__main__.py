@@ -124,6 +124,7 @@ class Site:
             cores=self._cores,
             network=_DEFAULTS["network"],
             lifeline=self._lifeline,
+            software=self._request.software,
         )
 
     def _on_link(self, link: Link) -> None:

@@ -27,6 +27,7 @@ class Request(Struct, frozen=True):
     disturbance: Disturbance | None = None
     environment: dict[str, str] | None = None  # as in `LaunchSpec`; by default the caller's, less its credentials
     pause_every_s: float | None = None  # the ranks are stopped so often, to find the lines that show a time
+    software: str | None = None  # a folder into which `agent/environments.py` has unpacked the job's environment
 
 
 class Summary(Struct, tag=True):

@@ -8,7 +8,7 @@ import hashlib
 import logging
 import os
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import IO
@@ -36,6 +36,13 @@ class Located:
 
     def holds(self, path: Path) -> bool:
         return any(map(path.is_relative_to, self.roots))
+
+    def activating(self, variables: Mapping[str, str]) -> dict[str, str]:
+        """The `PATH` that activating it would give, unless that has been done."""
+        search_path = variables.get("PATH", os.defpath)
+        if not self.roots or (folder := self.roots[0] / "bin") in map(Path.resolve, map(Path, search_path.split(":"))):
+            return {}
+        return {"PATH": f"{folder}:{search_path}"}
 
 
 NO_ENVIRONMENT = Located()
