@@ -162,6 +162,15 @@ def test_while_spot_is_out_the_pool_keeps_its_headroom_and_still_shrinks():
     assert list(sizes(dry)) == list(sizes(pool_of(DEAR))) == [4, 4, 2]
 
 
+def test_a_slow_move_off_a_reclaimed_machine_buys_only_its_replacement():
+    pool = pool_of(A, B)
+    job = pool.start("job", SLOTS)
+    job.handoff_s = 100
+    pool.ledger.warned(pool.now, *job.members)
+    pool.run(250)
+    assert bought(pool) == [A, B]
+
+
 def test_a_late_job_returns_too_once_a_move_is_a_small_part_of_its_time():
     pool = pool_of(A, DEAR)
     pool.inventory.dry_until[A] = 100

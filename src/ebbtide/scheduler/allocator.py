@@ -81,7 +81,7 @@ class Allocator:
             demands = counted_by_load(demands)
         sizes = Sizes(ledger)
         match = self._matching.match(now, ledger, sizes, demands)
-        freeing, stuck = self._handoffs.update(now, demands)
+        freeing, stuck = self._handoffs.update(now, demands, ledger.by_state[State.DRAINING])
         slow = self._slow.update(now, match.jobs, ledger.by_state[State.UP])
         supply = Supply(now, ledger, sizes, match.jobs, slow, freeing, self._retried)
         has = [demand.granted for demand in match.jobs]

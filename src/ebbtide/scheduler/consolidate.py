@@ -6,7 +6,7 @@ machines and its jobs can afford the pause of a move. Placement then moves the w
 
 import heapq
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import chain, islice
 
 from ebbtide.scheduler.occupancy import Occupancy
@@ -38,7 +38,7 @@ class HandoffHistory:
         self.still_since: dict[str, float] = {}
         self._busy_since: dict[str, float] = {}
 
-    def update(self, now: float, demands: Sequence[Demand]) -> tuple[float, float]:
+    def update(self, now: float, demands: Sequence[Demand], draining: Iterable[str] = ()) -> tuple[float, float]:
         """Returns the whole cores that handoffs are about to free, and those that they have failed to free."""
         before, self._busy_since = (
             self._busy_since,
@@ -53,7 +53,7 @@ class HandoffHistory:
         for demand in demands:
             if demand.need is None and (extra := (sum(demand.held.values()) - demand.size) * demand.width) > 0:
                 if now - self._busy_since.get(demand.job, now) > STUCK_S:
-                    stuck += extra
+                    stuck += max(extra - sum(map(demand.slots_on, draining)), 0)  # the pool counts no slot of those
                 else:
                     freeing += extra
         return freeing, stuck
