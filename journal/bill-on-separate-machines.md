@@ -89,3 +89,8 @@ Each of eleven machines ran one of the three, for 75 s in each mode. Cells are m
 
 We had hoped that sleeping ranks would leave their waits to the tunnels and the workers. They computed far more slowly instead, [as once before](polling-and-sleeping.md), so tight jobs keep polling and lend nothing.
 They lose about 6%. Eight workers each took 0.6% of a core, at different moments, and each such moment stalls all ranks. The tunnel took up to 14% of a core for saves and copies, which a real network card would not.
+
+**They were also keeping each other's copies.** In twelve minutes `groundwater`'s machine had received 13 GB and `seismic`'s 6.6, where a shared machine had 3.5. A job on one machine needs a keeper outside, and the controller chose
+the machine that kept the fewest jobs, which is always another tight job's. Decrypting and hashing there stalls all of that job's ranks. On a shared machine it only takes its share.
+So such a job now moves its copy to a machine whose jobs all share, once there is one that keeps no other outsider's. It cannot simply choose better at first, since every job begins on whole cores.
+The tunnel took about 15% of a core on the machine that received most, and 6% on the one that received nothing. The change came after the last run, so its gain in time was not measured.

@@ -6,11 +6,14 @@ from itertools import pairwise
 
 import pytest
 
+from ebbtide.autoscale.policy import Recommendation, Sharing
+from ebbtide.autoscale.registry import POLICIES
 from ebbtide.control.core import backoff
 from ebbtide.launcher import interface as ranks
 from ebbtide.runtime.coordinator import copies
 from ebbtide.runtime.coordinator.rescue import RESCUE_S
 from tests.sim.copies import DAMAGES, damage
+from tests.sim.fickle import Fickle
 from tests.sim.world import World
 
 BEYOND_STEPS_S = 120.0  # for a boot, a restore, all saves, and the last machine's paid minute
@@ -192,6 +195,29 @@ def test_a_new_leader_keeps_a_copy_that_it_has_yet_to_hear_of(tell):
     copy = story.await_copies(1)
     world.faults.crash_task()
     assert story.await_recovery() == copy.ref.iteration
+
+
+def test_a_job_on_one_machine_moves_its_copy_from_whole_cores_to_shared_ones(tell, monkeypatch):
+    lending = Recommendation(4, "it lends", sharing=Sharing(4, 3, 3, is_packed=True))
+    monkeypatch.setattr(Fickle, "decide", lambda *_: lending)
+    monkeypatch.setitem(POLICIES, "fickle", Fickle)
+    story = tell(workers=2, upload_s=1000, iterations=400)
+    world = story.world
+
+    def copy_after(seconds):
+        world.run(seconds)
+        return story.record.copy, set(story.record.copy.holders) - set(story.machines)
+
+    whole = world.client.submit(4, 1000, 4, 4)
+    assert copy_after(200)[1] < {task.host for task in world.tasks(whole)}
+    sharing = world.client.submit(4, 500, 4, 4, policy="fickle")
+    copy, outside = copy_after(200)
+    assert outside and outside < {task.host for task in world.tasks(sharing)}
+    world.faults.crash_machine(story.machines[0])
+    assert story.await_recovery() >= copy.ref.iteration
+    story.upload_s = 1
+    world.run(1000)  # for the uploads that are under way
+    world.finish()
 
 
 def test_a_new_leader_hears_an_outside_holder_before_it_restarts_the_job(tell):

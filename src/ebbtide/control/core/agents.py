@@ -96,6 +96,9 @@ class Agents:
     def kept_jobs(self, machine: str) -> int:
         return len(self._kept.get(machine, ()))
 
+    def keeps_outside_job(self, machine: str) -> bool:
+        return not self._kept.get(machine, set()) <= {job for job, _ in self._ordered.get(machine, ())}
+
     def keeper_address(self, machine: str, job: str) -> str | None:
         agent = self.known.get(machine)
         return join_address(agent.record.host, agent.keepers[job]) if agent and job in agent.keepers else None

@@ -18,6 +18,7 @@ import math
 import zlib
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
+from itertools import filterfalse
 
 from ebbtide.control.core.agents import Agents
 from ebbtide.control.core.job import Job
@@ -30,6 +31,7 @@ from ebbtide.scheduler.ledger_records import State
 from ebbtide.scheduler.plan import Plan
 
 HOLD_S = 45.0  # policy seconds for which a release may wait. So a copy costs one more billed minute at most
+SURVEY_EVERY_S = 10.0
 MOST_SAVING_ATTEMPTS = 3  # for one copy
 # A pool has waves if so many machines, and this share of all, were preempted or lost within so many policy seconds.
 WAVE_MACHINES, WAVE_SHARE, WAVE_MEMORY_S = 3, 0.05, 3600.0
@@ -43,6 +45,7 @@ class Keepers:
         self._leaving: set[str] = set()  # as in the last plan
         self._held_since: dict[str, float] = {}  # the empty machines whose release has been put off
         self._lost_at: dict[str, float] = {}  # by machine, oldest first
+        self._shared, self._surveyed_at = set[str](), -math.inf  # the machines whose jobs all share cores
 
     def note_loss(self, now: float, machine: str) -> None:
         """The machine has been given notice, or has vanished."""
@@ -52,6 +55,7 @@ class Keepers:
         """Tells jobs which holders are to go, and takes those that a copy still needs out of the plan's releases."""
         agents, changed, self._leaving = self._agents, self._leaving ^ plan.leaving, plan.leaving
         known = self._ledger.machines
+        self._survey(now)
         self._lost_at = {one: at for one, at in self._lost_at.items() if (now - at) * self._speed < WAVE_MEMORY_S}
         self._held_since = {one: at for one, at in self._held_since.items() if one in known and not agents.is_busy(one)}
         if not plan.release and not any(map(agents.kept_jobs, changed)):
@@ -61,6 +65,14 @@ class Keepers:
                 self.follow(job)
             if (copy := job.work.copy) and copy.ref.iteration > job.work.saved_iteration:
                 self._spare_holders_of(copy, now, plan)
+
+    def _survey(self, now: float) -> None:
+        if now >= self._surveyed_at + SURVEY_EVERY_S:
+            shared, whole = set[str](), set[str]()
+            for job in self._jobs.values():
+                if job.has_tasks:
+                    (whole if job.tasks.record.need is None else shared).update(job.tasks.held)
+            self._shared, self._surveyed_at = shared - whole, now
 
     def _spare_holders_of(self, copy: CopyRef, now: float, plan: Plan) -> None:
         """A holder that is only marked to go still counts, since its own release will come here too."""
@@ -99,9 +111,10 @@ class Keepers:
         agents, recorded = self._agents, job.work.copy
         chosen = set(job.tasks.held) if job.copies.are_wanted else set()
         width = self._width(job) if chosen else "own"
+        outsiders = []
         if chosen:
             needed = HOLDERS if width == "own" else copies.WIDE_SHARDS
-            chosen.update(self._outsiders(job, needed))
+            chosen.update(outsiders := self._outsiders(job, needed))
         machines = chosen.union(recorded.holders if recorded else ())
         if job.has_tasks and job.copies.are_wanted is not False and not job.copies.has_new:
             machines.update(agents.keepers_of(job.full_id), found)
@@ -109,6 +122,8 @@ class Keepers:
         agents.keep_copies(job.full_id, machines, recorded.stamp if recorded else None)
         addresses = {one: address for one in sorted(machines) if (address := agents.keeper_address(one, job.full_id))}
         lasting = frozenset(filter(self._will_last, addresses)) - job.context.slow_links.machines
+        if outsiders and lasting.issuperset(outsiders) and self._shared.issuperset(outsiders):
+            lasting &= chosen | self._shared.intersection(lasting)  # the next copy leaves whole cores alone
         going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))
         told = job.copies
         if (addresses, lasting, going, width) != (told.keepers, told.lasting, told.going, told.width):
@@ -143,15 +158,20 @@ class Keepers:
         return apart + self._others(job, needed - len(own) - len(apart), lambda one: one not in apart)
 
     def _others(self, job: Job, count: int, suits: Callable[[str], bool]) -> list[str]:
-        """The job stays with those that it has. Otherwise a busy machine is best, since an idle one may soon go."""
+        """The job stays with those that it has. Otherwise a busy machine is best, since an idle one may soon go.
+
+        Receiving a copy stalls a job that has whole cores. So a machine whose jobs all share is taken in place of such
+        a one, if it keeps no other outside job's copies.
+        """
         agents, assigned, found = self._agents, job.tasks.assigned, list[str]()
+        present, shared = agents.keepers_of(job.full_id), self._shared if self._width(job) == "own" else set()
 
         def rank(one: str) -> tuple[bool, int, int, str]:
             # Machines with neighbouring names are often of one launch, and so of one offer.
             scattered = zlib.crc32(f"{one} {job.id}".encode()) if self._ledger.chooser.has_spot else 0
             return not agents.is_busy(one), agents.kept_jobs(one), scattered, one
 
-        for machines in agents.keepers_of(job.full_id), agents.known:
+        for machines in present & shared, filterfalse(agents.keeps_outside_job, shared), present, agents.known:
             if len(found) < count:
                 others = (one for one in machines if one not in assigned and one not in found and self._will_last(one))
                 found += heapq.nsmallest(count - len(found), filter(suits, others), key=rank)
