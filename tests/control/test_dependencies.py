@@ -5,6 +5,7 @@ import pytest
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.store.trees import SHARED, SavedTree
+from tests.control.test_backlog import shown_at_once
 from tests.control.test_queue import ask, runs, states
 from tests.control.world import World
 
@@ -33,6 +34,24 @@ def test_jobs_start_once_all_have_completed_wherever_a_commit_is_cut_short(lande
     world.coordinator(second).ends_at = world.coordinator(second).iteration + 1
     world.until(lambda: world.status(both).place)
     assert world.status(second).state == "completed"
+
+
+def test_an_end_that_comes_during_a_commit_is_not_shown_before_the_next_commit(world: World) -> None:
+    first = world.start()
+    after(world, first)
+    world.run(1)
+    (core := world.core).committed()
+    core.step(world.now)  # whose commit is under way
+    world.coordinator(first).ends_at = world.coordinator(first).iteration + 1
+    world.flush = lambda: None
+    world.until(lambda: core.jobs[first].ended)
+    assert not core.is_being_recorded(world.now, first)
+    core.committed(world.now)
+    assert not core.is_recorded(world.now, first) and shown_at_once(world, first).state == "running"
+    core.step(world.now)
+    assert shown_at_once(world, first).state == "running"
+    core.committed()
+    assert shown_at_once(world, first).state == "completed"
 
 
 def test_a_long_chain_is_cancelled_whole_and_resumed_in_order(world: World) -> None:

@@ -292,6 +292,12 @@ MUTANTS = [
         ("control/core/outbox.py", "self._failure = error", "pass"),
     ),
     mutant(
+        "sealed-is-recorded",
+        "A change that is sealed during a commit is not shown before the next",
+        "tests/control/test_dependencies.py::test_an_end_that_comes_during_a_commit_is_not_shown_before_the_next_commit",
+        ("control/core/outbox.py", "return group not in self._written and", "return group not in self._groups and"),
+    ),
+    mutant(
         "collects-while-parsing",
         "No garbage collection runs while a job's source is parsed",
         "tests/job/test_parsing_in_threads.py::test_planning_survives_other_code_that_parses_during_a_collection",

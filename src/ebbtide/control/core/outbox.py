@@ -83,18 +83,19 @@ class Outbox:
         self._stale_directives: dict[str, None] = {}
         self._changed: dict[str, None] = {}
         self._groups: dict[str, dict[str, Record | None]] = {}
-        self._sealed: list[tuple[str, Writes]] = []
+        self._sealed: list[Writes] = []
         self._last: dict[str, Record | None] = {}
-        self._taken: set[str] = set()  # groups that are sealed, or in the last batch, whose commit may be under way
-        self._earlier: dict[str, Any] = {}  # by group, its owner as it was before the writes that are not sealed,
-        self._earlier_taken: dict[str, Any] = {}  # and before those that are
+        self._written: set[str] = set()  # the groups of the next batch, sealed or not
+        self._taken: set[str] = set()  # those of the last batch, whose commit may be under way
+        self._earlier: dict[str, Any] = {}  # by group, its owner as it was before the next batch's writes,
+        self._earlier_taken: dict[str, Any] = {}  # and before the last batch's
         self._serial = 0
         self._failure: Exception | None = None
 
     @property
     def pending(self) -> bool:
         batch = self._batch
-        marked = self._groups or self._last or self._stale_orders or self._stale_directives or self._changed
+        marked = self._written or self._last or self._stale_orders or self._stale_directives or self._changed
         queued = batch.messages or batch.store_requests or batch.notes or batch.handoffs or batch.errors
         return bool(marked or queued or self._failure)
 
@@ -108,6 +109,7 @@ class Outbox:
     def write(self, group: str, key: str, record: Record | None) -> None:
         """The record is encoded later, as it stands when the group is sealed or the batch is taken."""
         self._groups.setdefault(group, {})[key] = record
+        self._written.add(group)
         self._last.pop(key, None)  # or that earlier write would be committed over this one
 
     def write_last(self, key: str, record: Record | None) -> None:
@@ -130,21 +132,19 @@ class Outbox:
 
     def seal(self) -> None:
         """Has the groups so far committed as they now stand, and no later than whatever is written next."""
-        self._sealed += [(name, _encoded(group)) for name, group in self._groups.items()]
-        self._earlier_taken |= {name: one for name, one in self._earlier.items() if name not in self._taken}
-        self._taken.update(self._groups)
-        self._groups, self._earlier = {}, {}
+        self._sealed += map(_encoded, self._groups.values())
+        self._groups = {}
 
     def backlog(self, group: str) -> int:
         """The number of the group's writes that wait for the next batch."""
         return len(self._groups.get(group, ()))
 
-    def is_sealed(self, group: str) -> bool:
+    def is_taken(self, group: str) -> bool:
         """Whether the group needs no later batch than the one that is being committed."""
-        return group not in self._groups and self._failure is None
+        return group not in self._written and self._failure is None
 
     def is_recorded(self, group: str) -> bool:
-        return self.is_sealed(group) and group not in self._taken
+        return self.is_taken(group) and group not in self._taken
 
     def committed(self) -> None:
         """The last batch that was taken is in the records."""
@@ -152,13 +152,13 @@ class Outbox:
 
     def keep_earlier(self, group: str, state: object) -> None:
         """Takes a copy of the group's owner, just before a change. It is kept if that change is the first to write."""
-        if self.is_sealed(group):
+        if self.is_taken(group):
             self._earlier.setdefault(group, state)
 
     def forget_earlier(self, group: str, unless_written: bool = False) -> None:
         if not unless_written:
             self._earlier_taken.pop(group, None)
-        if not (unless_written and group in self._groups):
+        if not (unless_written and group in self._written):
             self._earlier.pop(group, None)
 
     def earlier(self, group: str) -> Any:
@@ -209,7 +209,7 @@ class Outbox:
             raise AbandonedError("a change was left unfinished, so nothing more is recorded") from self._failure
         self.seal()
         groups: list[Writes] = [{key: ledger.writes[key]} for key in ledger.joined]
-        groups += [group for _, group in self._sealed]
+        groups += self._sealed
         groups += [{key: value} for key, value in _encoded(self._last).items()]
         groups.append(dict(ledger.writes))
         batch, self._batch = self._batch, Batch()
@@ -220,8 +220,8 @@ class Outbox:
         for one in ledger.notes:
             pool[one.is_planned].append(("pool", {"machine": one.machine, "kind": one.kind, "text": one.text}))
         batch.notes = [*pool[False], *batch.notes, *pool[True]]
-        self._taken = {name for name, _ in self._sealed}
-        self._sealed, self._last, self._changed = [], {}, {}
+        self._taken, self._earlier_taken = self._written, self._earlier
+        self._written, self._earlier, self._sealed, self._last, self._changed = set(), {}, [], {}, {}
         return batch
 
     # Errors. No change is ever recorded or acted on half made: it is undone, or the whole batch is abandoned.
