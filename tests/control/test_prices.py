@@ -7,8 +7,10 @@ import pytest
 
 from ebbtide.cloud.provider import choice_of
 from ebbtide.cloud.spec import Offer
-from ebbtide.protocol.api import Price
-from ebbtide.scheduler.ledger_records import MACHINES
+from ebbtide.control.core.prices import Prices
+from ebbtide.control.core.records import BillRecord
+from ebbtide.protocol.api import CostLine, Price
+from ebbtide.scheduler.ledger_records import MACHINES, Tally
 from tests.control.world import BOOT_S, World
 
 OFFERS = Offer(type="a", spot=True, price=21), Offer(type="b", spot=True, price=24)
@@ -43,6 +45,13 @@ def test_lines_markets_and_spare_parts_add_up_to_the_clouds_bill_across_a_takeov
     assert parts["rounding"] == pytest.approx(sum(math.ceil(minutes) - minutes for minutes in held.values()), abs=0.02)
     assert parts["idle"] > 0 and sum(parts.values()) == pytest.approx(sum(line.machine_minutes for line in spare))
     assert sum(part.money for part in cost.spare) == pytest.approx(sum(line.money for line in spare))
+
+
+def test_no_part_of_the_spare_time_is_negative_if_jobs_have_paid_for_a_boot():
+    so_far = BillRecord(4.0, tallies_before={"on-demand a": Tally(4.0, boots=0.03, rounding=1.54)})
+    prices = Prices({0: BillRecord(0.0)}, so_far, None)
+    parts = prices.split([0], [CostLine(0, None, "", 1.55)])
+    assert [part.machine_minutes for part in parts] == pytest.approx([0.01, 0, 1.54])
 
 
 def test_a_core_costs_the_same_on_machines_of_any_size():

@@ -55,14 +55,16 @@ class Prices:
         ]
 
     def split(self, periods: Iterable[int], spare: Sequence[CostLine]) -> list[SparePart]:
-        """Idle time is what boots and rounding leave of the spare lines."""
+        """Idle time is what boots and rounding leave of the spare lines. Jobs may have paid for some of those two."""
         whole, minutes = _sum(self.whole[period] for period in periods), sum(line.machine_minutes for line in spare)
         price = whole.money / whole.minutes if whole.minutes > _NOTHING else self._usual
-        idle_money = sum(line.money or 0 for line in spare) - (whole.boots + whole.rounding) * price
+        rounding = min(whole.rounding, minutes)
+        boots = min(whole.boots, minutes - rounding)
+        idle_money = sum(line.money or 0 for line in spare) - (boots + rounding) * price
         parts = [
-            SparePart("boots", whole.boots, whole.boots * price),
-            SparePart("idle", minutes - whole.boots - whole.rounding, idle_money),
-            SparePart("rounding", whole.rounding, whole.rounding * price),
+            SparePart("boots", boots, boots * price),
+            SparePart("idle", minutes - rounding - boots, idle_money),
+            SparePart("rounding", rounding, rounding * price),
         ]
         return parts if self.are_known else [structs.replace(part, money=None) for part in parts]
 
