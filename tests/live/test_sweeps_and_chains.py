@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import time
 
 import pytest
@@ -232,6 +233,16 @@ def test_a_case_of_many_files_runs_and_one_changed_file_is_noticed_under_its_old
     for job, said in (first, "21001 1\n"), (shell(client, script), "21001 2\n"):
         assert client.wait(job, PATIENCE_S).state == "completed"
         assert said in [line.text for line in client.logs(job)]
+
+
+def test_an_array_makes_each_remark_once(client, case):
+    subprocess.run(["cc", "-shared", "-xc", "/dev/null", "-o", library := case.parent / "libown.so"], check=True)
+    build = ["cc", "-xc", "-", "-xnone", "-o", "solver", "-Wl,--no-as-needed", f"-L{library.parent}", "-lown"]
+    subprocess.run([*build, f"-Wl,-rpath,{library.parent}"], input=b"int main() {}", cwd=case, check=True)
+    said = run_command(
+        "run", "-n", "1", "--array", "1-3", "--name", "own", "--", "./solver", "{index}", cwd=case
+    ).stderr
+    assert said.count(f"needs libraries that every machine must have: {library}") == 1
 
 
 def test_an_array_with_a_missing_directory_makes_no_job(client, case):

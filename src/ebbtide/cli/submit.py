@@ -1,6 +1,7 @@
 """Commands that take a job's code, or follow it to its end: submit and wait."""
 
 import contextlib
+import logging
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -187,6 +188,16 @@ def submit(
 def submit_array(
     client: Client, config: "JobConfig", submission_id: str | None, *, wait: bool, parsable: bool, as_json: bool
 ) -> None:
+    said = set[str]()
+
+    def is_new(remark: logging.LogRecord) -> bool:
+        is_repeated = remark.getMessage() in said
+        said.add(remark.getMessage())
+        return not is_repeated
+
+    if logging.lastResort:  # which prints the remarks, most of which are the same for every job
+        logging.lastResort.addFilter(is_new)
+        click.get_current_context().call_on_close(partial(logging.lastResort.removeFilter, is_new))
     with running_user_code():
         jobs = client.submit_array(config, submission_id)
     for job in () if as_json else jobs:
