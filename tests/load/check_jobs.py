@@ -133,9 +133,10 @@ def check_status(record):
                     told = [
                         o["reason"] for o in seen if o["asked"] <= s["asked"] and "not yet reported" not in o["reason"]
                     ]
+                    reason = "".join(told[-1:]) if "not yet reported" in s["reason"] else s["reason"]
                     record.check(
                         "a pinned job stays",
-                        s["workers"] == s["pinned"] or "changing" in s["reason"] + "".join(told[-1:]),
+                        s["workers"] == s["pinned"] or "changing" in reason,
                         lambda: f"{id} {record.when(s)} {s['workers']} pinned {s['pinned']}: {s['reason']}",
                     )
             if (
