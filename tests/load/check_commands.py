@@ -254,12 +254,12 @@ def check_syncs(record):
                     all(sample["files"].get(name, "").startswith(text) for name, text in earlier["files"].items()),
                     lambda: where,
                 )
-            due = [read for read in fetches[id] if read["at"] < sample["began"] - 30]
+            due = [read for read in fetches[id] if read["at"] < sample["began"] - 20]
             if (
                 steady
                 and due
                 and not record.faults_near(
-                    sample["began"] - 30, sample["began"], "contr|etcd|garage|cut|black|down", 10
+                    sample["began"] - 20, sample["began"], "contr|etcd|garage|cut|black|down", 10
                 )
             ):
                 record.check(

@@ -50,6 +50,7 @@ class Runner(User):
         """Makes the case's folders, and returns its part of the command line."""
         for one in (folder, outside):
             one.mkdir(parents=True)
+        outside.chmod(0o777)  # on a cluster of root's, a user's job runs as `nobody`
         for name, text in models.SHIPPED.items():
             (folder / name).write_text(text)
         words, home = ["-n", case["ranks"], "--workers", case["workers"], *["--folders", "each"] * case["each"]], folder
