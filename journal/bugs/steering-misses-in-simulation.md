@@ -19,4 +19,19 @@ Two more misses are open:
 - Under claims, the neighbours of a job that leapt in a drought took under 1.06. They now take up to 1.08, as they do with no drought, since a job spends its slack down to about half a minute.
 - A tight job that is moved to a slower machine leaves it only for free cores on a fast one. Nothing makes room there, and one such job took 1.21.
 
-**Test.** `tests/known_issues/test_steering.py`.
+**A job forgot its first machine's speed** once that machine was gone, and then took the slowest of its new ones as its measure. So after a preemption it stayed on a slower machine even beside free fast cores.
+The machine whose probe is nearest now becomes its measure. We simulated 24 fleets of 12 jobs and four of 40, with swinging loads for 20 minutes, on machines that differ by up to 30%. Each machine had a notice once in 30 minutes on average.
+Of the 224 jobs with one rank a core, so many were late:
+
+| rule | seeds from 1 | seeds from 101 | verdict |
+| --- | --- | --- | --- |
+| As before | 15 | 11 | |
+| **The most like machine takes over** | **5** | **8** | The bill is the same, or up to 0.004 lower. |
+| The lost machine's last probe stays | 6 | | If the whole pool then slowed, no machine would be fast enough to relieve the job. |
+| A preempted job prefers fast machines, alone | 13 | | |
+| The same, with the chosen rule | 4 | 8 | It adds nothing that we can tell from chance. |
+| The last probe, that preference, and a new machine for a job that finds no fast cores | 2 | | Not adopted. Real probes are noisy and a new machine may be slow too, so it must first be billed on real machines. |
+
+With no preemptions, 32 such fleets had no late job before the change. Of four stampedes of 60 jobs, one now meets its targets, where none did. That is chance: the same two starve as many jobs as before.
+
+**Test.** `tests/scheduler/test_level.py::test_a_job_remembers_the_speed_of_its_first_machine_after_that_is_gone`, and for what is open `tests/known_issues/test_steering.py`.

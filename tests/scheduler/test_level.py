@@ -134,6 +134,28 @@ def test_it_leaves_a_machine_that_proves_slower_than_its_first_once_its_slack_is
     pool.until(lambda: slower not in job.members, within_s=10)
 
 
+def evicted_to_a_slower_machine(free_on_fast: int) -> tuple[Pool, Job, str]:
+    """A job with no slack, whose first machine is preempted while only a slower one has room."""
+    pool, (own, fast, slower) = pool_of(3, SLOTS, quota=10)
+    place(pool, "other", {slower: 1}, anchored=True, probes_s={slower: 1.3})
+    place(pool, "staying", {fast: SLOTS - free_on_fast}, anchored=True, probes_s={fast: 1.02})
+    if free_on_fast:
+        place(pool, "ending", {fast: free_on_fast}, anchored=True)
+    job = place(pool, "job", {own: 4}, probes_s={own: 1.0})
+    pool.run(10)
+    pool.preempt(own)
+    pool.until(lambda: job.members == {slower: 4})
+    job.extra["probes_s"] = {slower: 1.3}
+    pool.run(130)
+    return pool, job, slower
+
+
+def test_a_job_remembers_the_speed_of_its_first_machine_after_that_is_gone():
+    pool, job, slower = evicted_to_a_slower_machine(free_on_fast=4)
+    del pool.jobs["ending"]
+    pool.until(lambda: slower not in job.members, within_s=10)
+
+
 def test_machines_that_all_slow_down_together_move_no_job():
     pool, (first, second) = pool_of(2, SLOTS)
     job = spread(pool, "job", {first: 4, second: 4}, 8.0, spare=False, probes_s={first: 1.0, second: 0.9})

@@ -38,7 +38,9 @@ class MachineCosts:
     def __init__(self) -> None:
         self.costs: dict[str, float] = {}
         self._probes_s: dict[str, float] = {}
-        self._yardsticks: dict[str, str] = {}  # by job: the slowest of its first machines, for as long as that is up
+        self._yardsticks: dict[
+            str, str
+        ] = {}  # by job: the slowest of its first machines, or one like it if that is gone
         self._readings: dict[str, _Reading] = {}
         self._measured_at = -math.inf
 
@@ -49,14 +51,15 @@ class MachineCosts:
         if now < self._measured_at + MEASURE_EVERY_S:
             return
         self._measured_at = now
-        self._probes_s = {machine: seconds for machine, seconds in self._probes_s.items() if machine in up}
+        gone = {machine: self._probes_s.pop(machine) for machine in self._probes_s.keys() - up.keys()}
         # While a job moves, it is not known where its workers compute.
         unsettled: set[str] = set()
         for demand in (tenant.demand for tenant in tenants):
             self._probes_s.update(demand.probes_s)
             if demand.held != demand.members or bool(demand.need) != bool(demand.sharing):
                 unsettled.update(demand.held)
-        kept = {job: machine for job, machine in self._yardsticks.items() if machine in up}
+        heirs = {machine: self._most_like(gone[machine], up) for machine in gone.keys() & self._yardsticks.values()}
+        kept = {job: heirs.get(machine, machine) for job, machine in self._yardsticks.items()}
         probed = (tenant.demand for tenant in tenants if tenant.demand.probes_s)
         self._yardsticks = {d.job: kept.get(d.job) or max(d.probes_s, key=d.probes_s.__getitem__) for d in probed}
         self._readings = {m: self._readings.get(m) or _Reading(now, *times[m]) for m in up if m in times}
@@ -71,6 +74,10 @@ class MachineCosts:
             if core_s != reading.core_s:  # an agent that has restarted counts from 0
                 reading.at, reading.core_s, reading.idle_s = now, core_s, idle_s
         self._compare(up)
+
+    def _most_like(self, probe_s: float, up: Mapping[str, Machine]) -> str:
+        """A machine stands in for a probe that can no longer be repeated, since a whole pool's speed can drift."""
+        return min(filter(up.__contains__, self._probes_s), key=lambda m: abs(self._probes_s[m] - probe_s), default="")
 
     def _compare(self, up: Mapping[str, Machine]) -> None:
         measured = {machine: one for machine, one in self._readings.items() if one.busy_s > 0}
