@@ -45,3 +45,15 @@ These were only read. Each needs more than undoing a change.
 | change | what is missing |
 | --- | --- |
 | `on-a-core` and `cores-fit` leave out floating ranks, and a running rank's work is trimmed by up to a tick. | The trimming is within the clock's error. Floating ranks hold no core, so the old check cannot apply, but nothing audits their use against their claims. |
+
+## After the steering's promises were restored
+
+These were judged later, again by a model that wrote none of them, on an overloaded host.
+
+| change | verdict and outcome |
+| --- | --- |
+| A job whose work leaps in an endless drought, beside four others, must take 1.10 to 1.5 times its time. It had to be on time. | Less strict, and the old form fails at 1.27. The pool now gives up two more idle machines before the drought. The manual never promised the old bound, and the neighbours are still on time. |
+| Lending must bill under 0.92 of `fixed` with three blocks a worker, in place of 0.85 with twelve. | Less strict, and the old form fails at 0.96. The new one gets 0.90. The simulator was rewritten in between, so it is not known how much of that is the product's. |
+| No job may start in cores that another has yet to leave. | Dropped with claims, and the old form fails. A leaver on shared cores now ties up only its memory's share. |
+| The load's check that a pinned job stays accepts the reason from before a takeover. | Right, since a new leader gives none. It also excused a status that had a reason of its own, which it no longer does. |
+| The `--sharing` campaign's program has one rank a core again. | Stricter, and it needs the quiet cores that the campaign asks for. On five cores at a load of 200 it had no slack to share until the faults were over, so the campaign failed for want of a fault on its floating ranks. Alone it shared after 15 s, and gave `mpiexec`'s answer through eight such faults. |

@@ -99,3 +99,9 @@ With 10,000 queued jobs on the busy host, **15 s is missed by 4.5 s.** That case
 - **A pass for recoveries** builds every job's demand and every machine's counts, though it places only some.
 
 All three are work on the leader's one core or behind it. None needs another design.
+
+## A change that was sealed during a commit
+
+A review of the early answer found an older fault beneath it. The outbox kept one set for the groups of the commit under way and for those sealed since, and the commit's end cleared it.
+The end of a job that others wait for seals the outbox at any moment. So `status` could show that job as completed, or any other job's pending change, one commit early. The simulation has no job that waits for another, and could not see it.
+Sealing only within a step would have been a rule for every caller to keep. The outbox now counts a group as unrecorded from its first write until its own batch is committed, whatever is sealed.
