@@ -37,3 +37,15 @@ Links to machines can be cut only by the simulated cloud, and one host cannot dr
   Replacing a file twice looks the same as once, so rank 0 removes one file of each edit, and a second delivery prints it again.
 - **Bounds on time are wide,** since the host may be busy. They catch a job that stands still, and say nothing of the manual's figures.
 - **A checker that cannot fail is worth nothing.** `spoil` changes one event of a sound record in 22 ways, and a test keeps a record for that.
+
+## What it found
+
+Ten runs of 100 to 260 s on three or four busy cores, six embedded and four replicated, had every group of faults between them: 244 jobs, 21,643 requests and 267 faults.
+None showed a broken promise. Three alarms were the checker's own:
+
+- A pinned job gave up a worker whose machine was preempted, and a new leader's status hid the reason. The check now uses the reason before.
+- A failed program leaves a list in `.ebbtide-kept`, by which it knows its own later files when it is resumed.
+- A user's job runs as `nobody` on a cluster of root's, and could not write the `--unsaved` folder that the load had made.
+
+Some checks are seldom reached, so read the counts of `check -v`. A rollback to a fast copy needs few, single faults, as with `--faults machines --gap 50 --heavy 0.6`.
+Coded copies need `--slots 1 --quota 24 --heavy-workers 9`.
