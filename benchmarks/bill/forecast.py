@@ -1,6 +1,7 @@
 """What `ebbtide estimate` forecasts for a mix, to be set beside the bill that `python -m benchmarks.bill` measures.
 
-python -m benchmarks.bill.forecast solvers          # runs the mix under mpiexec: 5 minutes on 32 cores
+python -m benchmarks.bill.forecast solvers              # runs the mix under mpiexec: 5 minutes on 32 cores
+python -m benchmarks.bill.forecast solvers --keep DIR   # at once, from the runs of a bill that had the same options
 """
 
 import os
@@ -22,12 +23,13 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=225, help="that the mix takes under mpiexec")
     parser.add_argument("--speed", type=float, default=8, help="of the cloud's clock in the run to be forecast")
     parser.add_argument("--machine-cores", default="4")
+    parser.add_argument("--keep", type=Path, metavar="DIR", help="keeps the runs under mpiexec, or has them already")
     given = parser.parse_args()
     if (needed := cores_of(MIXES[given.mix])) > len(os.sched_getaffinity(0)):
         parser.error(f"this mix needs {needed} cores")
     with tempfile.TemporaryDirectory() as folder:
-        lanes = references.sized(MIXES[given.mix], given.seconds, Path(folder))
-        runs, files = references.time_lanes(lanes), []
+        (built := (given.keep or Path(folder)).absolute()).mkdir(parents=True, exist_ok=True)
+        (lanes, runs), files = references.prepare(MIXES[given.mix], given.seconds, built, given.mix), []
         for case in (case for lane in lanes for case in lane):
             measured, entry = runs[case.name].figures, case.entry
             planned = msgspec.structs.replace(
