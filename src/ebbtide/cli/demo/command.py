@@ -60,7 +60,7 @@ def demo(seconds: float, cores: int | None, as_json: bool) -> None:
 
 
 def _measure(cores: int, seconds: float, folder: Path) -> "Comparison":
-    from ebbtide.cli.demo.plan import plan_for
+    from ebbtide.cli.demo.plan import MACHINE_CORES, Plan
     from ebbtide.cli.demo.reference import run_reference
     from ebbtide.cli.demo.run import Run
     from ebbtide.cli.demo.view import View
@@ -68,7 +68,7 @@ def _measure(cores: int, seconds: float, folder: Path) -> "Comparison":
     from ebbtide.fabric.library import library_folder
 
     library_folder()  # a fresh checkout compiles it, which would otherwise count in the job's time
-    plan = plan_for(cores, seconds)
+    plan = Plan(cores - cores % MACHINE_CORES, seconds)
     output.remark(plan.introduction())
     with Bar("Under mpiexec") as bar:
         bar.show(f"about {output.duration(seconds)}")

@@ -1,12 +1,10 @@
-"""The demo's job and machines, sized to this host."""
+"""The demo's job and machines."""
 
 import os
 import sys
-import timeit
 from pathlib import Path
 from statistics import fmean
 
-import numpy as np
 from msgspec import Struct
 
 from ebbtide.cli import output
@@ -15,22 +13,20 @@ from ebbtide.control.settings import Tuning
 from ebbtide.examples.mpi import flame
 
 PROGRAMS = Path(flame.__file__).parent
-ANSWER_FILE = "answer.npy"
+ANSWER_FILE, SCHEDULE_FILE = "answer.npy", "schedule.npy"
 SPEED = 20.0
 MACHINE_CORES = 2  # on machines of one core, a job that shares cannot run ahead, and so earns slack too slowly
 RANKS_PER_WORKER = 3  # as the manual advises
-STRIP_S = 0.25  # what one strip's chemistry is to take in each iteration
+CHEMISTRY_STEPS = 500  # an iteration then takes about a quarter of a second
 # The default spaces saves by real time, about 30 s apart, which would be ten minutes of this cloud's.
 SAVE_EVERY_S, SAVE_SHARE = 100.0, 0.05
-PILOT_STEPS, PILOT_REPEATS = 100, 20
 
 
 class Plan(Struct, frozen=True):
     """One job, whose fixed size fills the cloud exactly: a strip of the plate for each core."""
 
     cores: int
-    iterations: int
-    chemistry_steps: int
+    seconds: float  # under `mpiexec`
 
     @property
     def ranks(self) -> int:
@@ -44,12 +40,13 @@ class Plan(Struct, frozen=True):
     @property
     def busy_part(self) -> float:
         """About what part of its cores' time the job computes for under `mpiexec`. No bill can be lower."""
-        strips = fmean(flame.burning_strips(self.cores, step / self.iterations) for step in range(self.iterations))
+        strips = fmean(flame.burning_strips(self.cores, step / 100) for step in range(100))
         return strips / self.cores
 
-    @property
-    def command(self) -> list[str]:
-        return [sys.executable, "flame.py", *map(str, (self.cores, self.iterations, self.chemistry_steps))]
+    def command(self, repeats: bool) -> list[str]:
+        """The first run goes by the clock, since no pilot foresees a host's speed. The second repeats its work."""
+        length = SCHEDULE_FILE if repeats else f"{self.seconds}s"
+        return [sys.executable, "flame.py", str(self.cores), length, str(CHEMISTRY_STEPS)]
 
     def cluster(self, folder: Path) -> ClusterConfig:
         """The machines never have more cores than `mpiexec` had."""
@@ -74,11 +71,3 @@ class Plan(Struct, frozen=True):
             f"{longest / SPEED:.1f} s, not {shortest:g} to {longest:g}, and a billed minute {60 / SPEED:g} s."
             f"{alone if self.machines == 1 else ''}"
         )
-
-
-def plan_for(cores: int, seconds: float) -> Plan:
-    """Times the chemistry on this host, and sizes the job to last about `seconds` under `mpiexec`."""
-    strip = np.ones((flame.STRIP_ROWS, flame.COLUMNS))
-    step_s = timeit.timeit(lambda: flame.burn(strip, PILOT_STEPS), number=PILOT_REPEATS) / PILOT_STEPS / PILOT_REPEATS
-    cores -= cores % MACHINE_CORES
-    return Plan(cores, round(seconds / STRIP_S), max(round(STRIP_S / step_s), 1))

@@ -20,6 +20,7 @@ class Reference(Struct, frozen=True):
 
     time_s: float  # from launch to results
     answer: bytes
+    folder: Path  # has the program and the schedule of this run, and no answer
 
 
 def read_answer(folder: Path) -> bytes:
@@ -32,7 +33,7 @@ def run_reference(plan: Plan, folder: Path) -> Reference:
     mpiexec = next(file.locate() for file in metadata.files("mpich") or () if file.name == "mpiexec")
     began = time.monotonic()
     with subprocess.Popen(
-        [str(mpiexec), "-n", str(plan.cores), *plan.command],
+        [str(mpiexec), "-n", str(plan.cores), *plan.command(repeats=False)],
         cwd=folder,
         # The ranks on the cluster get these too. Without them `mpiexec` looks far slower: see journal/demo.md.
         env=os.environ | ENVIRONMENT,
@@ -44,4 +45,6 @@ def run_reference(plan: Plan, folder: Path) -> Reference:
                 raise click.ClickException(f"flame.py exited with {status} under mpiexec")
         finally:
             process.terminate()  # and not `kill`, which would leave the ranks running
-    return Reference(time.monotonic() - began, read_answer(folder))
+    reference = Reference(time.monotonic() - began, read_answer(folder), folder)
+    (folder / ANSWER_FILE).unlink()
+    return reference

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from ebbtide.cli.demo.plan import PROGRAMS, SPEED, Plan
+from ebbtide.cli.demo.plan import SPEED, Plan
 from ebbtide.cli.demo.reference import Reference, read_answer
 from ebbtide.client import Client, ClientError
 from ebbtide.cloud.simulated.client import SimulatedProvider
@@ -36,7 +36,8 @@ class Run:
     def __init__(self, cluster: Cluster, client: Client, plan: Plan, reference: Reference) -> None:
         self._cluster, self._client, self.plan, self._reference = cluster, client, plan, reference
         self.killed_machine: str | None = None
-        self.job = client.run(plan.command, plan.ranks, workers=plan.cores, name="flame", directory=PROGRAMS, threads=1)
+        command, folder = plan.command(repeats=True), reference.folder
+        self.job = client.run(command, plan.ranks, workers=plan.cores, name="flame", directory=folder, threads=1)
         self.fleet = client.fleet()
 
     @property

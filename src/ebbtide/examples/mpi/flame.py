@@ -4,9 +4,14 @@
 
 The ranks divide the plate's rows equally, and any number of them does the same arithmetic. Burning rows need many small
 steps, so the work swings between the first strip alone and all of them. The final temperatures are saved in answer.npy.
+
+In place of ITERATIONS, a time such as 90s makes the burner follow the clock. That run writes its schedule to
+schedule.npy, and with this name in place of ITERATIONS another run repeats it exactly.
 """
 
 import sys
+import time
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -24,7 +29,22 @@ def burn(rows: Any, steps: int) -> None:
             row += (3 - row) * np.exp(-2 / row) / (100 * steps)
 
 
-def main(strips: int, iterations: int, chemistry_steps: int) -> None:
+def schedule(world: Any, length: str) -> Iterator[float]:
+    """How far through the run each iteration is."""
+    if length.endswith(".npy"):
+        yield from np.load(length).tolist()
+    elif length.endswith("s"):
+        began, done = time.monotonic(), []
+        while (progress := world.bcast((time.monotonic() - began) / float(length[:-1]))) < 1:
+            done.append(progress)
+            yield progress
+        if world.rank == 0:
+            np.save("schedule.npy", done)
+    else:
+        yield from (iteration / int(length) for iteration in range(int(length)))
+
+
+def main(strips: int, length: str, chemistry_steps: int) -> None:
     from mpi4py import MPI
 
     world = MPI.COMM_WORLD
@@ -32,11 +52,11 @@ def main(strips: int, iterations: int, chemistry_steps: int) -> None:
     down = world.rank + 1 if world.rank < world.size - 1 else MPI.PROC_NULL
     first, end = (strips * STRIP_ROWS * rank // world.size for rank in (world.rank, world.rank + 1))
     u = np.ones((end - first + 2, COLUMNS + 2))
-    for iteration in range(iterations):
+    for progress in schedule(world, length):
         world.Sendrecv(u[1], up, recvbuf=u[-1], source=down)
         world.Sendrecv(u[-2], down, recvbuf=u[0], source=up)
         u[1:-1, 1:-1] += 0.2 * (u[:-2, 1:-1] + u[2:, 1:-1] + u[1:-1, :-2] + u[1:-1, 2:] - 4 * u[1:-1, 1:-1])
-        burner_rows = round(STRIP_ROWS * burning_strips(strips, iteration / iterations))
+        burner_rows = round(STRIP_ROWS * burning_strips(strips, progress))
         burn(u[1:-1, 1:-1][: max(burner_rows - first, 0)], chemistry_steps)
         peak = world.allreduce(u.max(), MPI.MAX)
     if parts := world.gather(u[1:-1, 1:-1]):
@@ -45,4 +65,4 @@ def main(strips: int, iterations: int, chemistry_steps: int) -> None:
 
 
 if __name__ == "__main__":
-    main(*map(int, sys.argv[1:]))
+    main(int(sys.argv[1]), sys.argv[2], int(sys.argv[3]))
