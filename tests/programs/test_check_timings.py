@@ -7,7 +7,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from ebbtide.job.spec import Program
 from ebbtide.local import check
 from ebbtide.local.file_options import FileOptions
 from ebbtide.local.messages import Request
@@ -36,7 +35,7 @@ def test_a_time_that_happens_to_agree_is_left_out_and_an_answer_is_not(monkeypat
     acts = SimpleNamespace(error=None, moves=1, checkpoints=1, rollbacks=1, refusals=[])
     monkeypatch.setattr(check, "run_locally", lambda *_: nullcontext(SimpleNamespace(summary=acts)))
     monkeypatch.setattr(check, "_facts", facts)
-    assert check._compare_runs(Program(["solver"]), "", 2, {}, print, 1, FileOptions()).ok == is_ok
+    assert check._compare_runs(Request(program_spec(["solver"], 2), ""), print, FileOptions()).ok == is_ok
 
 
 def test_a_run_with_pauses_delays_the_ranks_and_does_nothing_else(tmp_path):

@@ -10,9 +10,9 @@ import pytest
 
 import ebbtide
 from ebbtide import JobError
-from ebbtide.base import linux
 from ebbtide.job.process.environment import ENVIRONMENT
 from tests.conftest import eventually
+from tests.snapshot.rig import is_running
 
 SCRIPT = """
 import atexit, ctypes, decimal, functools, json, os, random, sys, threading
@@ -208,7 +208,7 @@ def test_ctrl_c_interrupts_the_caller_and_leaves_no_rank(tmp_path):
     assert "KeyboardInterrupt" in run_script(tmp_path, top, main).stderr
     pids = [int(path.name.removeprefix("pid-")) for path in tmp_path.glob("pid-*")]
     assert len(pids) == 2
-    eventually(lambda: not any(map(linux.is_running, pids)))
+    eventually(lambda: not any(map(is_running, pids)))
 
 
 def test_a_repeating_timer_that_is_left_running_does_not_kill_a_block_at_its_exit(tmp_path):

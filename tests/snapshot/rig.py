@@ -9,6 +9,7 @@ from pathlib import Path
 
 import msgspec
 
+from ebbtide.base import linux
 from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import head
 from ebbtide.snapshot.buffer import Buffer
@@ -126,3 +127,11 @@ class Run:
         self.read()
         assert ending.status == 0, (ending, self.output.decode())
         return self.output.decode().replace("ready\n", "", 1).strip()
+
+
+def is_running(pid):
+    """False if the process has ended or is stopped."""
+    try:
+        return linux.status_fields(pid)[0] not in b"TtZX"
+    except OSError:
+        return False

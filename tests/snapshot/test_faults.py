@@ -21,7 +21,7 @@ from ebbtide.snapshot.file_events import Reopen
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode
 from ebbtide.snapshot.table import Refusal
-from tests.snapshot.rig import Run
+from tests.snapshot.rig import Run, is_running
 
 
 def own_descendants():
@@ -190,7 +190,7 @@ async def test_freezes_and_thaws_take_effect_in_order(states):
         for _ in range(200):
             run.rank.thaw()
             await run.rank.freeze()
-            assert not any(map(linux.is_running, run.rank.pids()))
+            assert not any(map(is_running, run.rank.pids()))
         run.rank.thaw()
         assert await run.finish() == "right"
 
@@ -228,5 +228,5 @@ def test_ranks_die_with_their_worker(mode, tmp_path):
         _, *pids = linux.with_descendants(worker.pid)
         worker.kill()
     assert pids
-    while any(map(linux.is_running, pids)):
+    while any(map(is_running, pids)):
         time.sleep(0.01)

@@ -205,7 +205,7 @@ def test_the_page_of_plots_does_not_judge_a_run_against_itself(page, tmp_path):
 
 
 def test_the_page_of_plots_stands_alone(page, tmp_path):
-    job = JOB | {"serial_s": 0.5}  # which `adaptive` resizes, or else the line of `fixed` would hide its own
+    job = JOB | {"serial_s": 3, "iterations": 400}  # `adaptive` must save, or the line of `fixed` would hide its own
     workload = workloads.parse(WORKLOAD | {"name": CLOSING, "jobs": [job, job | {"name": MARKUP, "workers": 2}]})
     reports = [simulate(workload, policy) for policy in ("adaptive", "fixed")]
     comparison = compare.compare(workload, reports)
