@@ -88,4 +88,29 @@ It took 8.6 minutes. A second order of the queue was cut off by a time limit bef
   test over 200 s asked for about 4%. The simulator's starts cost half a second, which is why that test never mattered there.
 - With no slack, a job keeps room for three quarters of its fixed size, and goes back to whole cores after a short spell of loss. A quarter of the machine was whole.
 
-So the run mostly measures the start of short jobs. Not tried: `--speed 1`, longer jobs, a test of slack that leaves the start out, and `--off` on real cores.
+We concluded that the run mostly measured the start of short jobs. **That was a wrong guess.**
+
+## With a slower clock
+
+We first gave the simulator such starts, 15 ms of overhead an iteration and a doubt of 2%, with the live mix's sizes. Cells are means of four queues of 30 jobs, and none was late unless it says so.
+
+| change | jobs of 512 s, starts of 11 s | 300 s, 2.8 s | 600 s, 1.4 s |
+| --- | --- | --- | --- |
+| None | 1.08 | 1.13 | 1.18 |
+| A reserve of 0.6 of the fixed size, or none, for 0.75 | 1.09 | 1.14 | 1.18 |
+| No reserve, and a threshold of 0.9 with no slack, for 0.85 | 1.14 | 1.19 | 1.21 |
+| No reserve, a threshold that never falls below 0.85, and no test of trouble | 1.13 | 1.14 | 1.18 |
+| No reserve, and a threshold of 0.94 with no slack | | 1.19 (jobs of 260 s) | 1.22 |
+| The same, with no test of trouble | | 1.18; **6 late** (260 s) | 1.22 |
+
+Dropping the test gains 0.01 at most, and the test is what keeps a fuller machine on time. We took the reserve of 0.6 and the threshold of 0.9 to real cores, with `clocked --speed 2 --seconds 120 --rounds 4`.
+
+It printed 1.19 while any job waited, and 1.00 to the end, with stretches of 0.87 to 1.08 and every answer right. **That flatters it.** The hypervisor took processor time, and the references' floor was 0.60 where it had been 0.66.
+So they were about a tenth too long, and the figure is about 1.08. Against references so corrected, five jobs of 24 would have been late, at up to 1.18, though the hypervisor may have slowed those too.
+
+- **Some job was still in trouble for nearly all of the time in which jobs shared,** though a start now cost only 3 s of slack. Jobs won nothing back, and for a minute and a half they lost 0.15 s in each second. The test was right.
+- The machine was then only 71 to 80% busy, with fixed sizes of 37 to 40. The target needs about 86%.
+- Even on a nearly empty machine, jobs took 1.03 to 1.05 times their estimate. Little of the allowance is left for crowding.
+
+So what holds admission is the pace of jobs with one rank a core on shared cores, and not the rule. The two changes showed no gain on real cores, and took a simulated worst stretch from 1.083 to 1.095, so we kept neither.
+Not tried: a run that the hypervisor leaves alone, `--speed 1`, and `--off` on real cores.

@@ -47,7 +47,7 @@ Those are the floors of its bill. Real solvers idle less, and the demo says that
 
 ## The runs
 
-Every run of the finished demo is here. Each answer had `mpiexec`'s bits, and each job lost a machine and rolled back once. The load average is of the whole host, of 32 CPUs, at the run's start and end.
+These runs were sized by a pilot. Each answer had `mpiexec`'s bits, and each job lost a machine and rolled back once. The load average is of the whole host, of 32 CPUs, at the run's start and end.
 The first two were planned for 110 s, and missed. A crash and two boots cost the same however long the job is, so the default became 135 s, which still fits in five minutes.
 
 | CPUs | load average | `mpiexec`, s | time over that | machine-minutes | bill | given back, added | the whole demo |
@@ -60,5 +60,27 @@ The first two were planned for 110 s, and missed. A crash and two boots cost the
 | 4 | 35, 14 | 175.5 | 0.74 | 64 against 117.0 | 0.55 | 2, 2 | 5m11s |
 | 4 | 14, 29 | 173.7 | 0.82 | 71 against 115.8 | 0.61 | 2, 2 | 5m24s |
 
-**The length is not held to five minutes.** The job is sized by a pilot of a few seconds on one core, and `mpiexec` then took up to 1.3 times the planned time. We did not find out why.
+**The length was not held to five minutes.** The job was sized by a pilot of a few seconds on one core, and `mpiexec` then took up to 1.3 times the planned time.
 If the host ran slower only during `mpiexec`, that flatters the bill of those runs.
+
+## Holding the length
+
+On an otherwise idle VM with 32 AMD cores, the same pilot took from 0.86 to 1.42 s in eight tries within half a minute. One process went from 0.92 to 0.55 s for like work, whatever the temperatures were.
+So a core's own speed changes, probably as strangers use its sibling thread. Each pair of rows is six demos side by side on that VM, on CPUs of their own. Every answer had `mpiexec`'s bits, each job lost a machine, and none was late.
+
+| sized by | CPUs | `mpiexec`, s | bills | the whole demo, s |
+| --- | --- | --- | --- | --- |
+| A pilot of 4 s under `mpiexec`, for 135 s | 4 | 170, 163, 172 | 0.58, 0.60, 0.55 | **310,** 299, **306** |
+| | 2 | 135, 177, 170 | 0.69, 0.68, 0.70 | 239, **307,** 298 |
+| The same, for 105 s | 4 | 96, 77, 72 | 0.78, **0.86, 0.92** | 195, 164, 157 |
+| | 2 | 84, 112, 78 | 0.82, 0.69, **0.92** | 163, 201, 161 |
+| **The clock, for 135 s** | 4 | 135, 135, 135 | 0.63, 0.64, 0.64 | 252, 253, 249 |
+| | 2 | 135, 135, 136 | 0.75, 0.75, 0.75 | 241, 241, 241 |
+
+**Two wrong guesses.** We thought that spinning neighbours slowed the busy rank, so that a pilot under `mpiexec` would be right. Then we thought that pilots err only one way, so that a shorter plan would do.
+But runs took 0.69 to 1.31 times the plan, and one of under 80 s cannot pay for its boots and its crash.
+
+So there is no pilot. Under `mpiexec` the burner follows the clock, and the program records how far through the run each iteration was. On the cluster it repeats those iterations, and reads no clock.
+The timed run has one more broadcast of a number in each iteration of a quarter of a second. A demo whose job is on time now ends within about five minutes on any host that starts a cluster in seconds.
+
+In the last runs the job took 0.78 to 0.80 of `mpiexec`'s time on four cores, where the pool gave back two machines and added two. On two cores it took 0.71 to 0.72. **There the only machine is lost and replaced, but none is given back.**

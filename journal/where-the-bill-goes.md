@@ -103,3 +103,18 @@ With a smaller reserve, `solvers` had billed 0.927. On `solvers`, jobs ended wit
 
 **The uneven run has a long tail.** Jobs with one rank a core ran at the pace of their slowest machine, and the last of them outlasted the rest by a tenth of the run. The late one spanned machines of different speeds, and its estimate was 1.07.
 The program with spare ranks had an estimate of 0.93, so it seemed late and kept room for its whole size. No machine went before the first of the long jobs had ended.
+
+## A later run
+
+`python -m benchmarks.bill solvers --seconds 200`, once slack counted for up to a boot's worth. It billed 185 machine-minutes, with 27 handoffs and every answer right.
+The hypervisor slowed the pilots and the first runs under `mpiexec`, whose ranks had a core for as little as 89% of their time. The long jobs took 218 to 231 s there, and 155 to 179 s afterwards. It took nothing during the fleet's run.
+
+| against | bill | stretches |
+| --- | --- | --- |
+| The mean of both references, as the benchmark prints it | 0.884 | 0.77 to 0.85 |
+| **The second reference alone** | **1.03** | 0.89 to 1.00 |
+
+We quote the second, since Ebbtide's own estimates were 0.90 to 0.95 of it, as usual. Idle cores were 0.23 of it, and boots 0.05. The pool held all eight machines for six tenths of the run.
+The jobs were a fifth shorter than planned, which leaves less time after their reserves have ended.
+
+`python -m benchmarks.bill.forecast solvers --seconds 200 --keep DIR` forecast 1.04 from the first reference. That is within 0.01 of the second row, and 0.16 from the first, so this run cannot settle whether the forecast meets its target.
