@@ -57,3 +57,7 @@ These were judged later, again by a model that wrote none of them, on an overloa
 | No job may start in cores that another has yet to leave. | Dropped with claims, and the old form fails. A leaver on shared cores now ties up only its memory's share. |
 | The load's check that a pinned job stays accepts the reason from before a takeover. | Right, since a new leader gives none. It also excused a status that had a reason of its own, which it no longer does. |
 | The `--sharing` campaign's program has one rank a core again. | Stricter, and it needs the quiet cores that the campaign asks for. On five cores at a load of 200 it had no slack to share until the faults were over, so the campaign failed for want of a fault on its floating ranks. Alone it shared after 15 s, and gave `mpiexec`'s answer through eight such faults. |
+
+The same seed was then run once on 15 quiet cores. It met every demand for coverage, with no wrong answer and a clean audit, but the watch for leaks failed it: three ranks outlived their folder by over 30 s.
+The history has no ranks' ids, but only one worker outlived its attempt for so long. Its machine was cut off 0.2 s before its job rolled back, the leader was killed a second later, and then all controllers for 45 s.
+It was dismissed 2 s after they were back. So the watch's 30 s are not, as its comment says, longer than any injected pause, and a worker of a broken attempt stays until a controller speaks. Neither has been changed.
