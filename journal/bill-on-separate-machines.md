@@ -75,7 +75,15 @@ The limit of 35 s had a reason: in a stampede, the job with the most slack bears
 | 70 s; 110 s | 4; 4 | 0.39; 0.33 |
 | 110 s, falling to 35 as the job comes to lose 0.2, 0.3 or 0.45 s in each second | 1; 0; 3 | 0.49; 0.54; 0.38 |
 
-We took 0.25. None of the three changed the bill. The pool now gives up machines that it used to keep for nothing, so a job whose load leaps in an endless drought is later than before: 1.27 against 1.08 in one test.
+We took 0.25. None of the three changed the bill.
+
+**That broke a test of droughts.** A job that needed 5 of its 48 cores now earned the slack to shed its reserve, and the pool shrank from 11 machines to 9. Its work then leapt while the cloud was dry, and it took 1.27 times its time, against 1.08.
+
+| option | verdict |
+| --- | --- |
+| Call the test wrong, since no such bound is promised. Or let the cloud sell the two machines back. | Both were tried, and an independent reading found both less strict. |
+| No job's room falls below 0.55 of its fixed size. | Not run. It would end the saving in every lull. |
+| **A job that has used under a third of its fixed size counts its slack threefold.** | It is helped to 35 s as before, and no further. The test passes at 1.08, and the fleet, which has no such job, bills 0.835. The cost on workloads with deep lulls was not measured; they keep about the reserves that they had. |
 
 ## Tight jobs
 
@@ -94,3 +102,40 @@ They lose about 6%. Eight workers each took 0.6% of a core, at different moments
 the machine that kept the fewest jobs, which is always another tight job's. Decrypting and hashing there stalls all of that job's ranks. On a shared machine it only takes its share.
 So such a job now moves its copy to a machine whose jobs all share, once there is one that keeps no other outsider's. It cannot simply choose better at first, since every job begins on whole cores.
 The tunnel took about 15% of a core on the machine that received most, and 6% on the one that received nothing. The change came after the last run, so its gain in time was not measured.
+
+## The whole fleet
+
+One run of 0fa796d0, on twelve other VMs. They were slower, so it took 48 minutes. Every answer was right.
+
+| | measured | target |
+| --- | --- | --- |
+| All twelve | 399 machine-minutes: **0.940** of packed `mpiexec`, and 0.90 of whole machines | 0.85 |
+| The nine lenders, with all that the tight jobs did not use | **0.849.** By the samples before or after alone, 0.87 and 0.85. | 0.80 |
+| Lenders' stretches | 0.92 to 1.06 | none over 1.10 |
+| Tight jobs' stretches | 1.05, **1.25 and 1.25** | the same |
+| Lenders' estimates, over `mpiexec`'s time | 0.93 to 1.07; 3.5% off in the median | 5% |
+
+The simulator had said 0.84 for the lenders. Their slacks rose together, to 70 to 120 s, and eight of them ran on six machines that were 88 to 98% busy.
+
+| where the bill went | of packed `mpiexec` | measured by |
+| --- | --- | --- |
+| **The limit:** computing, and one boot for each machine that it fills | 0.69 + 0.02 | the samples |
+| Booting | 0.030 | the cloud's statement |
+| Up with no worker | 0.014 | a look every 2 s |
+| Workers, agents and coordinators; tunnels and daemons; stolen | 0.016; 0.017; 0.017 | the kernel's counts |
+| The tight jobs' machines, beyond their computing under `mpiexec`. Part of the row above is in this one. | about 0.10 | their charges |
+| Idle on shared machines | about 0.06 | what is left |
+
+The bill is 1.3 times the limit. Of the ten jobs that began together, half had ended after 45 minutes, nine after 46 and the last after 48. That was `thruster`, which simply had the most work for these machines, at a stretch of 1.06.
+
+**The tight jobs are now the bottleneck, and all of the lateness.** Had they matched `mpiexec`, the twelve would have billed 0.895.
+
+| job | time over `mpiexec`'s | its own computing, over `mpiexec`'s | the rest | by the sample before; after |
+| --- | --- | --- | --- | --- |
+| `seismic` | 1.25 | 1.17 | 1.07 | 1.22; 1.28 |
+| `groundwater` | 1.25 | 1.105 | 1.13 | 1.10; 1.44 |
+| `antenna` | 1.05 | 0.97 | 1.08 | 1.07; 1.03 |
+
+The slower computing may be the machines' drift, or copies passing through the caches; this run cannot tell. The rest is ours and the tunnels'. `groundwater`'s machine kept `antenna`'s copies throughout.
+`seismic` spent 30 minutes on a VM that was half as fast for it as the one to which it then moved, since the first machine is a job's yardstick.
+Two later changes aim at this and are unmeasured here: keeping copies off whole cores, and [spacing a tight job's copies](coded-copies.md).

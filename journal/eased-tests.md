@@ -52,7 +52,7 @@ These were judged later, again by a model that wrote none of them, on an overloa
 
 | change | verdict and outcome |
 | --- | --- |
-| A job whose work leaps in an endless drought, beside four others, must take 1.10 to 1.5 times its time. It had to be on time. | Less strict, and the old form fails at 1.27. The pool now gives up two more idle machines before the drought. The manual never promised the old bound, and the neighbours are still on time. The test that now has the old bound lets the pool buy those two back, so it is a milder fault. With only one the job takes 1.19. |
+| A job whose work leaps in an endless drought, beside four others, had to be on time. For a while it had to take 1.10 to 1.5 times its time. | Less strict, and so was a second form that let the pool buy two machines back. The old test is back unchanged, and [the product was mended](bill-on-separate-machines.md#who-gets-the-idle-time). With light ranks the job is now on time too, so that case demands it, and the case in which it must be late has eight neighbours. |
 | Lending must bill under 0.92 of `fixed` with three blocks a worker, in place of 0.85 with twelve. | Less strict, and the old form fails at 0.96. The new one gets 0.90. The simulator was rewritten in between, so it is not known how much of that is the product's. |
 | No job may start in cores that another has yet to leave. | Dropped with claims, and the old form fails. A leaver on shared cores now ties up only its memory's share. |
 | The load's check that a pinned job stays accepts the reason from before a takeover. | Right, since a new leader gives none. It also excused a status that had a reason of its own, which it no longer does. |

@@ -108,6 +108,8 @@ We had guessed that long time slices delay the messages of a spread job. Slices 
 
 ## What stands in the way
 
+These are of one host. [Separate machines](bill-on-separate-machines.md) have since shown that the first is that host's doing.
+
 - **A CPU idles while a rank is queued on another,** which is worth about 0.05. All of the benchmark's machines are one kernel's scheduling domain, so separate machines may lose less. Only those can tell.
 - **Eight machines shrink in steps of an eighth.** On `clocked`, seven are too many and six too few.
 - **A fast clock multiplies a start of 2 s by eight,** so jobs have no slack for the first third of the run.

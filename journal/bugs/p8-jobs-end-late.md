@@ -18,6 +18,8 @@ Steering by load at first gave up two promises, on dear shared cores and on neig
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
 long serial phases lose time beside others. On uneven machines [one took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
 
+On rented machines, [two of three tight jobs took 1.25 times `mpiexec`'s time](../bill-on-separate-machines.md#the-whole-fleet), on whole cores.
+
 Short jobs also end late [when hundreds start at once](../separate-hosts.md#199-jobs-on-485-machines). And where other programs take half of a host's processors, a job that shares can get far less than it needs.
 
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.

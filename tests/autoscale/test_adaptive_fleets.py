@@ -61,24 +61,24 @@ def test_perfectly_parallel_jobs_cost_no_more_than_at_fixed_size():
     assert run(workload).machine_minutes <= run(workload, "fixed").machine_minutes
 
 
-def stretches_in_a_drought(others, charges=None, cliff=2000, machines=0):
+def stretches_in_a_drought(others, charges=None, cliff=2000):
     """Stretches with and without a drought. By its cliff, the first job has earned the slack to give up machines."""
     first = replace(job("first", [(0, 3.0), (cliff, 3.0), (cliff + 1, 150.0)], 0.6, cliff + 400, most=96), workers=48)
     jobs = [first, *(job(f"j{n}", iterations=2500) for n in range(others))]
-    dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, machines)]), fleet(*jobs)
+    dry, plenty = fleet(*jobs, capacity=[(0, 60), (150, 0)]), fleet(*jobs)
     pressed, served = (stretches(one, simulate(one, charges=charges)) for one in (dry, plenty))
     assert max(served.values()) <= 1.10
     assert all(stretch < 1.03 * served[name] for name, stretch in pressed.items() if name != "first")
     return pressed.pop("first"), pressed
 
 
-def test_a_leap_in_a_mild_drought_makes_no_job_late():
-    """The cloud has 11 machines for jobs whose fixed sizes fill 14."""
-    first, neighbours = stretches_in_a_drought(4, machines=11)
+@pytest.mark.parametrize("world", [(4,), (4, LIGHT_RANKS, 1500)], ids=["usual ranks", "light ranks"])
+def test_a_leap_in_a_mild_drought_makes_no_job_late(world):
+    first, neighbours = stretches_in_a_drought(*world)
     assert max(first, *neighbours.values()) <= 1.10
 
 
-@pytest.mark.parametrize("world", [(4,), (8,), (4, LIGHT_RANKS, 1500)], ids=["few", "usual ranks", "light ranks"])
+@pytest.mark.parametrize("world", [(8,), (8, LIGHT_RANKS, 1500)], ids=["usual ranks", "light ranks"])
 def test_in_a_drought_a_job_whose_work_leaps_makes_no_other_late_and_does_not_starve(world):
     first, neighbours = stretches_in_a_drought(*world)
     assert 1.10 < first < 1.5 and max(neighbours.values()) <= 1.10

@@ -43,7 +43,7 @@ def test_setup_and_restore_have_a_slack(heard):
 
 @pytest.mark.parametrize(("blocks", "slack_s"), [(2, 10), (8, 10 + CATCH_UP_S)])
 def test_the_slack_allows_for_doubt_in_the_baseline_and_for_spare_ranks(heard, monkeypatch, blocks, slack_s):
-    load, times = PerformanceModel.load, {"baseline_s": 110, "doubt_s": 10, "wall_s": 100}
+    load, times = PerformanceModel.load, {"baseline_s": 110, "doubt_s": 10, "wall_s": 100, "used_s": 150}
     monkeypatch.setattr(PerformanceModel, "load", lambda *args: structs.replace(load(*args), **times))
     Stage(Ring(blocks, 10**9), 2, shares=True).run_to(3)
     assert heard[-1].slack_s == pytest.approx(slack_s)
@@ -81,3 +81,8 @@ def test_a_job_with_ample_slack_goes_last_until_it_crawls(loss, counted_s):
     slack = CountedSlack()
     counts = [slack.count(1000 - loss * second, second) for second in range(300)]
     assert counts[-1] == pytest.approx(counted_s)
+
+
+@pytest.mark.parametrize(("slack_s", "counted_s"), [(-5, -5), (MODEST_S, AMPLE_S)])
+def test_a_job_in_a_deep_lull_is_not_helped_beyond_modest_slack(slack_s, counted_s):
+    assert CountedSlack().count(slack_s, 0, busy=0.1) == pytest.approx(counted_s)

@@ -117,7 +117,8 @@ class VirtualJob:
         cautious_s = self._bias * self.totals.fixed_s * (1 - self._charges.baseline_doubt)
         limits = self.job.limits
         slack_s = limits.stretch * cautious_s - self.elapsed_s(now)
-        return self._slack.count(slack_s, self.totals.wall_s, limits.has_spare(self._ranks.count), self.yields)
+        busy = self.totals.used_s / max(self.totals.wall_s * limits.workers, 1.0)
+        return self._slack.count(slack_s, self.totals.wall_s, busy, limits.has_spare(self._ranks.count), self.yields)
 
     def elapsed_s(self, now: float) -> float:
         return 0.0 if self.outcome.started_s is None else now - self.outcome.started_s

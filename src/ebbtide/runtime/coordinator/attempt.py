@@ -76,7 +76,8 @@ class Attempt:
         load = with_reference(self.meter.model.load(), directive.limits, self._speed)
         slack_s = cautious_slack_s(load, directive.limits.stretch, load.wall_s + directive.lag_s)
         has_spare_ranks = directive.limits.has_spare(self.spec.blocks)
-        return float(self._slack.count(slack_s, load.wall_s, has_spare_ranks, directive.yields)) / self._speed
+        busy = load.used_s / max(load.wall_s * directive.limits.workers, 1.0)
+        return float(self._slack.count(slack_s, load.wall_s, busy, has_spare_ranks, directive.yields)) / self._speed
 
     def is_controller_away(self, now: float) -> bool:
         return now - self.directive_heard_at > CONTROLLER_AWAY_S
