@@ -157,13 +157,19 @@ def _link_of(tree: Tree, likeness: str) -> str:
     return tree.view.outside(likeness.removeprefix(folder)) if is_within(likeness, folder) else ""
 
 
-def _replace(tree: Tree, link: str, make: Callable[[str], object]) -> None:
+def _replace(
+    tree: Tree, link: str, make: Callable[[str], object], set_time: Callable[[str], object] | None = None
+) -> None:
     """In one step, since other ranks may be looking at it."""
     tree.act(Create(draft := f"{os.path.dirname(link)}/.{secrets.token_hex(8)}"), make)
+    if set_time:
+        tree.act(SetAttributes(draft), set_time)
     tree.act(Rename(draft, link), os.rename)
 
 
 def _take_attributes(tree: Tree, link: str, file: Withheld, status: os.stat_result) -> None:
+    set_time = partial(os.utime, ns=(status.st_mtime_ns,) * 2)
     if (mode := stat.S_IMODE(status.st_mode)) != file.mode:
-        _replace(tree, link, partial(os.symlink, structs.replace(file, mode=mode).text))
-    tree.act(SetAttributes(link), partial(os.utime, ns=(status.st_mtime_ns,) * 2))
+        _replace(tree, link, partial(os.symlink, structs.replace(file, mode=mode).text), set_time)
+    else:
+        tree.act(SetAttributes(link), set_time)
