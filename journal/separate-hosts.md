@@ -132,3 +132,7 @@ It was rehearsed three times on one busy VM, with each host in a network namespa
 The last two ran side by side, and their CPUs had no idle time when we looked, so their times say little of hosts with a core each. Their store was slow, so jobs made fast copies, which took more of the same CPUs.
 
 The first run's late job had 88 interpreters. Its 21 holds for saves and copies cost it 30 s, of which the first took 8. Its other iterations lost 0.07 s each. A host of one core captures 32 interpreters in turn, so we expect as much there.
+
+## The rehearsal on 45 machines
+
+The question: were those jobs late because twelve hosts shared three CPUs, or will they be late with a core for each host too? One VM cannot give 45 hosts and their stores a core each.
