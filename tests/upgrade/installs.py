@@ -7,6 +7,7 @@ release's wheel is built from the repository's history.
 import contextlib
 import fcntl
 import os
+import shutil
 import subprocess
 import sys
 import sysconfig
@@ -57,6 +58,8 @@ class Install:
         self.take(wheel)
 
     def take(self, wheel):
+        for metadata in self.packages.glob("ebbtide-*.dist-info"):  # `--target` leaves that of another version
+            shutil.rmtree(metadata)
         subprocess.run([*PIP, "install", "--no-deps", "--upgrade", "--target", self.packages, wheel], check=True)
 
     def ebbtide(self, *words, cwd, is_plain=False):
