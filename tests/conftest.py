@@ -57,6 +57,8 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> Generator[Non
     """Marks the quick tests before `-m` selects, and orders what it has selected."""
     first_cases = {(item.path, item.originalname): item for item in reversed(items)}
     for item in items:
+        if mark := item.get_closest_marker("timeout"):
+            assert mark.args[0] + 60 < float(item.config.getini("faulthandler_timeout")), f"{item.name} is ended sooner"
         is_story = item.get_closest_marker("story") and item is first_cases[item.path, item.originalname]
         is_slow = item.get_closest_marker("long") or {"start_cluster", "shared_cluster"} & set(item.fixturenames)
         if is_story or (item.path.parent.name in QUICK_FOLDERS and not is_slow):

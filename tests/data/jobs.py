@@ -11,10 +11,10 @@ import ebbtide
 class Smooth(ebbtide.Job):
     """Reads a field, averages it for a few iterations, and publishes it in every way that there is."""
 
-    def __init__(self, path, dataset=None, iterations=6, blocks=6, until=None, fail_at=None, nap_s=0.0):
+    def __init__(self, path, dataset=None, iterations=6, blocks=6, until=None, fail_if=None, nap_s=0.0):
         self.field = ebbtide.Input(path, dataset)
         self.grid = ebbtide.Grid(self.field.shape, blocks)
-        self.blocks, self.iterations, self.until, self.fail_at, self.nap_s = blocks, iterations, until, fail_at, nap_s
+        self.blocks, self.iterations, self.until, self.fail_if, self.nap_s = blocks, iterations, until, fail_if, nap_s
 
     def constant(self, block):
         return np.full(100, block.index + 1.0)
@@ -23,7 +23,7 @@ class Smooth(ebbtide.Job):
         return {"u": self.grid.pad(block, self.field[self.grid.region(block)])}
 
     def step(self, block, state):
-        if block.iteration == self.fail_at:
+        if self.fail_if and Path(self.fail_if).exists():
             raise ArithmeticError("it has diverged")
         time.sleep(self.nap_s)
         u = state["u"]

@@ -222,11 +222,13 @@ def test_an_upload_that_fails_leaves_nothing(site, monkeypatch):
 
 
 @pytest.mark.parametrize("fate", ["running", "suspended", "cancelled", "failed"])
-def test_a_job_that_has_not_completed_can_be_read(site, fate):
+def test_a_job_that_has_not_completed_can_be_read(site, fate, tmp_path):
     client, params = site.client, {"path": site.field, "nap_s": 0.03, "until": "/never"}
-    job = client.submit(jobs.Smooth, params | {"fail_at": 30 if fate == "failed" else None}, workers=2).id
+    job = client.submit(jobs.Smooth, params | {"fail_if": str(tmp_path / "failed")}, workers=2).id
     eventually(lambda: client.job(job).saved)
-    if fate in ("suspended", "cancelled"):
+    if fate == "failed":
+        (tmp_path / "failed").touch()
+    elif fate != "running":
         (client.suspend if fate == "suspended" else client.cancel)(job)
     eventually(lambda: client.job(job).state == fate)
     state, outputs = client.state(job, 0), client.outputs(job)
