@@ -54,7 +54,7 @@ SERIAL_PARTS = 0.01, 0.15, 0.3, 0.45  # of a calm iteration
 STAMPEDE, WAVE, STAMPEDE_END = 0.25, 0.45, 0.7  # as parts of the shortest job's time
 LEADER_DIES_S = 10  # after the wave's notice
 LEAST_LOAD = 0.9  # of the stated load, or the pool has looked idle
-SHOW_EVERY_S = 15.0
+SHOW_EVERY_S, STATUS_EVERY_S = 15.0, 0.5
 MOST_NAMED = 10
 
 
@@ -130,7 +130,9 @@ class Watcher:
         self._named: set[str] = set()  # the late jobs whose cause has been printed
         self._earlier = {job.id for job in self._client.jobs()}
         self._spares = self._client.set_pool(spare_machines=spares).spare_machines
-        threading.Thread(target=self._watch, daemon=True).start()
+        self._ids: list[str] = []
+        for work in self._watch, self._ask_status:
+            threading.Thread(target=work, daemon=True).start()
 
     def note(self, progress: Progress) -> None:
         if progress.phase != self.progress.phase:
@@ -154,14 +156,22 @@ class Watcher:
             except ClientError as error:
                 print(f"{self.progress.now_s:4.0f} s {error}", flush=True)
 
+    def _ask_status(self) -> None:
+        """A call that falls in the takeover waits for the next leader, and counts with that wait."""
+        client = self._cluster.client(120.0)
+        while self.progress.phase == "running":
+            time.sleep(STATUS_EVERY_S)
+            if self._ids:
+                began = time.monotonic()
+                with contextlib.suppress(ClientError):
+                    client.job(random.choice(self._ids))
+                self.status_s.append(time.monotonic() - began)
+
     def _look(self, progress: Progress) -> None:
         jobs, metrics, fleet = self.jobs(), parse_metrics(self._client.metrics()), self._client.fleet(limit=0)
         self.busy_s += fleet.slots_busy * (progress.now_s - self._looked_s)
         self._looked_s = progress.now_s
-        if jobs:
-            began = time.monotonic()
-            self._client.job(random.choice(jobs).id)
-            self.status_s.append(time.monotonic() - began)
+        self._ids = [job.id for job in jobs]
         if passes := metrics.get("ebbtide_plan_seconds_count"):
             self.mean_pass_s.append(metrics["ebbtide_plan_seconds_sum"] / passes)
         if job := next((job for job in jobs if job.late and not job.rollbacks and job.id not in self._named), None):
@@ -282,7 +292,9 @@ def main() -> None:
         report = replay(workload, "adaptive", cluster=cluster, on_progress=watcher.note, **forms)
         write(report, given.directory / "report.json")
         jobs = watcher.jobs()
-        (given.directory / "jobs.json").write_bytes(msgspec.json.encode(jobs))
+        with cluster.client(60.0) as client:
+            explained = [client.explain(job.id) for job in jobs]
+        (given.directory / "jobs.json").write_bytes(msgspec.json.encode(explained))
         machines = ask_cloud(cluster, lambda cloud: cloud.statement()).machines[-report.details["machines"] :]
         figures = summarise(workload, report, jobs, watcher, sum(machine.is_reclaimed for machine in machines))
         (given.directory / "summary.json").write_text(json.dumps(figures, indent=1))
