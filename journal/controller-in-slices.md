@@ -2,7 +2,7 @@
 
 ## The problem
 
-After [the first round](controller-scale.md), 10,000 machines needed a slower heartbeat set by hand, and `status` then took
+After [the first attempt](controller-scale.md), 10,000 machines needed a slower heartbeat set by hand, and `status` then took
 seconds in a stampede. A profile showed no hot spot: sockets and TLS were about half, the allocator 12%, policies 5%. So no
 saving would do. The fault was that a turn of the event loop served everything that was ready, and a call needs six turns.
 
@@ -16,7 +16,7 @@ All figures are from `python -m benchmarks.controller_scale`, with stand-ins for
   needed only a few `yield`s. Reads go on between the slices. We chose this over an incremental allocator, whose one
   missed invalidation would give a slot away twice. The simulator's reports for `stampede` and `drought` are unchanged
   to the byte.
-- **Deadlines are judged by how far the queue has been read.** That answers the first round's fear of a queue. A verdict
+- **Deadlines are judged by how far the queue has been read.** That answers the first attempt's fear of a queue. A verdict
   is late by the queue's length and no more, until that passes 2 s and counts as a pause.
 - **Handshakes wait in a lobby,** one a turn, and a caller that has given up costs no handshake. While callers queue,
   machines with no link, and coordinators, are excused. A machine that is silent on an open link is not.

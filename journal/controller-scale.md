@@ -3,7 +3,7 @@
 ## The problem
 
 The target is 1,000 machines, 400 jobs and 48,000 workers on under half a core, with `status` under 100 ms at p99 in a
-stampede, and room for ten times that. This page is the first round. It met the load, missed the latency in two of five
+stampede, and room for ten times that. This page is the first attempt. It met the load, missed the latency in two of five
 harsh runs, and missed both by far at ten times. [The second](controller-in-slices.md) replaced its pacing of handshakes,
 and built the queue that it rejects below. Today's numbers are in [the measurements](measurements.md#the-controllers-capacity).
 

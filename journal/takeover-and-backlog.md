@@ -67,7 +67,7 @@ The slowest pass is no better than before. The recovery of 1,200 jobs fell from 
 
 ## What is left
 
-[The next round](takeover-in-fewer-rounds.md) built the status that does not wait, and the larger batches.
+[Later work](takeover-in-fewer-rounds.md) built the status that does not wait, and the larger batches.
 
 The profile is flat. In a recovery, reports and links take about 45% of the leader's time, and eight batches of rollbacks follow one another at 1.3 s each, of which planning
 is 0.5 s. `status` waits for the commit of any job that a step has changed, so its p99 follows the length of a step. Both need the links, or the allocator, in a process of their own.

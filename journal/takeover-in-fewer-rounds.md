@@ -3,7 +3,7 @@
 ## The problem
 
 With 1,200 jobs on stand-in machines, the leader and a twentieth of the machines die at once. All jobs should iterate again within 15 s, and `status` should answer in 0.5 s at p99.
-[The last round](takeover-and-backlog.md) left 25 s and 2.1 s. The steering by load came after it, so we measured first.
+[The earlier work](takeover-and-backlog.md) left 25 s and 2.1 s. The steering by load came after it, so we measured first.
 
 All runs are of `python -m benchmarks.controller_scale crowded`. A stand-in restores at once, so each time is the controller's part alone. `status` counts from when a standby leads.
 
@@ -58,7 +58,7 @@ It waited for the commit of any job that had changed, and for any commit at all 
 | Keep a finished status of each job, as of its last commit | It would be older than a list that was shown since, and would cost a view for each write. |
 | **Show the copy that is taken before each change** | Chosen. `Job.transaction` already made it, in order to undo errors. |
 
-The last round rejected this, since a job's figures could fall between a list and a status. They cannot if the copy is from just before the first change that is not yet recorded. Every other read waits for that commit, which drops the copy.
+The earlier work rejected this, since a job's figures could fall between a list and a status. They cannot if the copy is from just before the first change that is not yet recorded. Every other read waits for that commit, which drops the copy.
 Meters are read no later than a second past the recorded clock, instead of waiting for it. A command drops the copy, because a request's fate is kept outside the job. The simulation checks each copy against the records.
 
 ## Old against new

@@ -12,7 +12,7 @@ Status: partly fixed
 | though enough cores were free, in fractions | Only the balancer joined them, and it spares jobs without slack and keeps jobs spread. | Where no machine can be added, `place_gaps.py` moves whichever workers it takes. |
 
 **Still open.** A job that has grown to the whole quota keeps a new one waiting, and so do free fractions that are too small for any worker.
-The brief wants no job starved, and promises that a job keeps its size when capacity runs out. Here both cannot hold, and the promise wins:
+No job should starve, and Ebbtide promises that a job keeps its size when capacity runs out. Here both cannot hold, and the promise wins:
 the wait ends when a job shrinks or ends, the waiting job gets the first cores that come free, and its status names the job that holds them.
 
 | option | why not |

@@ -18,12 +18,12 @@ One that sleeps gets 110 s, unless it has come through a sleep longer than a lea
 
 | rule | why not |
 | --- | --- |
-| Keep every job that computes, until `stall_s`. | An endless loop in a job with steps of a second, the brief's kind, would be billed for ten minutes. |
+| Keep every job that computes, until `stall_s`. | An endless loop in a job with steps of a second, the usual kind, would be billed for ten minutes. |
 | Allow every job that computes 210 s. | We ran this. A first step of 200 s kept its machines, and an endless loop kept them for 211 s. The two are the same until the step ends, so no rule can serve both. |
 | Count every earlier sleep. | A job that slept for 50 s and then hangs would be billed for 150 s. |
 | Count none. | A job whose every step waits for 200 s could never outlast a controller. |
 
-**Still open.** A first long step looks like an endless loop. There the brief's two minutes win, and the job resumes from its newest
+**Still open.** A first long step looks like an endless loop. There the promised two minutes win, and the job resumes from its newest
 checkpoint. In a job whose steps are all long, a hang looks like one more step. There the job wins, for three steps: a living controller
 would keep those machines too, until `stall_s`, so its crash has not leaked them.
 

@@ -11,7 +11,7 @@ leader is gone. A machine that comes up with no leader gets no work, so ending i
 a leader ran, and [billed failed boots for too long](failed-boot-billed-a-third-minute.md).
 
 **Still open.** The reaper may not have heard it: if the leader died within 3 s of the boot, if the reaper has been restarted since, or if it
-cannot reach the controllers. A late tag then looks like a failed boot, which must end within two minutes. The brief's bound wins: the cost of
+cannot reach the controllers. A late tag then looks like a failed boot, which must end within two minutes. That promise wins: the cost of
 the error is a rollback, and never an answer.
 
 **Tests.** `tests/cloud/test_reaper.py`, and for the open part `tests/known_issues/test_machines.py`.
