@@ -15,7 +15,7 @@ Status: partly fixed
 **Cost.** A deletion waits for a sync.
 
 **Still open.** Parts that an earlier release left, and the old versions in a versioned bucket, need a lifecycle rule. Both are stated limits: the first in
-the changelog's upgrade steps, and the second in `docs/deploying.md`. Against moto, a deleted job with one checkpoint left ten versions.
+the upgrade steps, and the second in the known issues. Against moto, a deleted job with one checkpoint left ten versions.
 No fix was tried: obstore can neither list nor delete versions, and an operator may keep them on purpose.
 
 **Test** of the open part: `tests/known_issues/test_stores.py::test_deleting_a_job_leaves_no_versions_in_a_versioned_bucket`.
