@@ -2,9 +2,10 @@ PYTHON ?= python3
 BIN := .venv/bin
 # A test of a whole cluster needs about a core. With two on each core, some run out of time.
 JOBS ?= $(shell $(PYTHON) -c "import os; print(min(24, max(2, len(os.sched_getaffinity(0)) * 3 // 4)))")
-PYTEST = PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest -n $(JOBS) --dist worksteal --durations 10
+PYTEST = PATH="$(CURDIR)/.tools/bin:$(CURDIR)/$(BIN):$$PATH" $(BIN)/pytest --durations 10
+PARALLEL = -n $(JOBS) --dist worksteal
 
-.PHONY: demo docs test test-slow test-all lint
+.PHONY: demo docs test test-heavy test-slow test-all lint
 
 demo: .venv/installed
 	$(BIN)/ebbtide demo
@@ -13,13 +14,17 @@ docs: .venv/installed-dev
 	$(BIN)/python -m tests.docs.reference
 
 test: .venv/installed-dev .tools/installed
-	$(PYTEST) -m quick
+	$(PYTEST) $(PARALLEL) -m quick
 
-test-slow: .venv/installed-dev .tools/installed .tools/fetched-mpi4py-tests
-	$(PYTEST) -m "not quick"
+# Among all the others, these would starve them or be starved.
+test-heavy: .venv/installed-dev .tools/installed .tools/fetched-mpi4py-tests
+	$(PYTEST) -n $$(( ($(JOBS) + 3) / 4 )) --dist loadfile -m heavy
 
-test-all: .venv/installed-dev .tools/installed .tools/fetched-mpi4py-tests
-	$(PYTEST)
+test-slow: test-heavy
+	$(PYTEST) $(PARALLEL) -m "not quick and not heavy"
+
+test-all: test-heavy
+	$(PYTEST) $(PARALLEL) -m "not heavy"
 
 lint: .venv/installed-dev
 	$(BIN)/ruff check .

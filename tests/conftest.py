@@ -60,7 +60,8 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> Generator[Non
         if mark := item.get_closest_marker("timeout"):
             assert mark.args[0] + 60 < float(item.config.getini("faulthandler_timeout")), f"{item.name} is ended sooner"
         is_story = item.get_closest_marker("story") and item is first_cases[item.path, item.originalname]
-        is_slow = item.get_closest_marker("long") or {"start_cluster", "shared_cluster"} & set(item.fixturenames)
+        is_long = item.get_closest_marker("long") or item.get_closest_marker("heavy")
+        is_slow = is_long or {"start_cluster", "shared_cluster"} & set(item.fixturenames)
         if is_story or (item.path.parent.name in QUICK_FOLDERS and not is_slow):
             item.add_marker("quick")
     yield

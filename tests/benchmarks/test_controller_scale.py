@@ -16,7 +16,7 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
     assert figures["before_any_job_ended"]["queued"] >= 2, "the cap has room for only ten"
 
 
-@pytest.mark.long
+@pytest.mark.heavy
 def test_sharing_jobs_roll_back_once_when_the_leader_and_machines_die_together(tmp_path: Path) -> None:
     figures = peak.run(tmp_path, jobs=12, share=True)
     assert figures["broken"] == []

@@ -6,7 +6,7 @@ from tests.campaign import clients
 from tests.faults import tangle
 
 
-@pytest.mark.long
+@pytest.mark.heavy
 def test_a_job_of_many_collectives_ends_right_while_its_links_break_and_change(start_scenario, monkeypatch):
     monkeypatch.setattr(clients, "JOBS", tangle.__file__)
     plan = clients.JobPlan(tangle.Chatterer, {"blocks": 24, "iterations": 600}, 20, "fixed", "key")

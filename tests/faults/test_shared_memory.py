@@ -12,7 +12,7 @@ from tests.conftest import eventually
 from tests.job import calls
 
 
-@pytest.mark.long
+@pytest.mark.heavy
 def test_a_job_ends_right_and_leaves_no_shared_memory(start_scenario, monkeypatch):
     monkeypatch.setattr(clients, "JOBS", calls.__file__)
     params = {"blocks": 12, "iterations": 200, "sizes": [3, 9000]}

@@ -49,7 +49,7 @@ def assert_same_bits(client, job, expected):
 
 
 @pytest.mark.parametrize("example", EXAMPLES)
-@pytest.mark.long
+@pytest.mark.heavy
 def test_every_example_gives_the_same_bits_through_growth_shrinking_and_a_kill(example, start_cluster, brake):
     """Growing, shrinking and growing again all work for everything that we ship."""
     params = {"example": example, "params": EXAMPLES[example], "brake": str(brake)}
