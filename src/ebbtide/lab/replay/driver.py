@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import os
 import secrets
 import sys
 import tempfile
@@ -26,7 +27,7 @@ T = TypeVar("T")
 
 TARGET = "ebbtide.lab.workload.synthetic:Synthetic"
 PROGRAM = (sys.executable, "-m", "ebbtide.lab.workload.program", "parameters.json")
-CALLS_AT_ONCE = 4
+CALLS_AT_ONCE = min(max(os.cpu_count() or 1, 4), 8)  # each Python job takes a core for a second to pack
 STANDSTILL_S = 900.0  # the workload's seconds without any progress, after which the replay gives up
 MIN_STANDSTILL_S = 90.0  # real
 
