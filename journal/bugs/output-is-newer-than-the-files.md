@@ -1,13 +1,20 @@
 # `run > out` can end with lines that are newer than the files that come back
 
-Status: partly fixed
+Status: fixed
 
 **Found by** an independent tester (a model). A machine died just before Ctrl-C. The output had 129 lines, the file that came back had 87 rows, and nothing was said.
+A later check under load found it worse: after `resume` and `attach >> out`, 38 lines were doubled.
 
-**Cause.** When a job ends, a reader of saved output also gets what was not saved.
+**Cause.** When a job ended, a reader of saved output also got what was not saved, and what only a fast copy held. `run` wrote both as the program's own.
 
-**Fix.** It is now told so. The lines still come: they may be all that explains a failure, so holding them back would lose output that `mpiexec` gives.
-A job that cannot be saved now [stores its files with its last lines](unsavable-job-loses-its-work.md). That does not help where the files are gone with a machine, as in the case that was found.
-Nor is it done yet for a Python job that raises, or for a cancellation that meets a long step or a slow store.
+| option | verdict |
+| --- | --- |
+| Pass the lines on, with a remark | The first fix. The file still disagrees with the job's files, and a resumed job doubles the lines. |
+| Hold them back | They may be all that explains a failure. |
+| Skip as many lines after a resume | A resumed job may print other lines. |
+| **Give them as Ebbtide's remarks, on standard error** | Chosen. The file has exactly what was saved, and nothing is hidden. |
 
-**Test.** `tests/cli/test_splicer.py`. What is left is in `tests/known_issues/test_clients.py`.
+**Fix.** `logs --saved` still gives those lines, and now marks where they begin. From that mark on, `run` and `attach` print each as `ebbtide: unsaved: ...`, and do not count it as delivered.
+A program's own ending, and a job that [cannot be saved](unsavable-job-loses-its-work.md), store their files with their last lines, so those still reach the file.
+
+**Test.** `test_lines_that_a_failed_job_has_not_saved_are_remarks_and_reach_a_pipe_once` in `tests/programs/test_attach.py`, and `tests/cli/test_splicer.py`.

@@ -2,6 +2,7 @@
 
 import random
 from contextlib import nullcontext
+from itertools import takewhile
 from unittest import mock
 
 import msgspec
@@ -142,6 +143,7 @@ def test_a_reader_of_saved_output_is_told_if_an_ended_jobs_last_lines_were_not(s
     lines = [*splicer.saved(printed(0, saved)), *splicer.release(0, everything=True)]
     assert "".join(line.text for line in lines if line.rank is not None) == "a\nb\n"
     assert sum("not saved" in line.text for line in lines) == remarks
+    assert b"".join(line.data for line in takewhile(lambda line: line.rank is not None, lines)) == saved
 
 
 @pytest.mark.parametrize("never_repeats", [False, True])

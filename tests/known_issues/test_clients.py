@@ -29,9 +29,3 @@ def test_a_program_with_a_link_that_was_submitted_before_bundles_had_real_paths_
     (case / "latest").symlink_to("../deck")
     job, repeat = send_as_before(client, case, [case / "latest"], {})
     assert repeat() == job
-
-
-@pytest.mark.xfail(strict=True, raises=Shown, reason="an ended job's unsaved lines are all that may explain its end")
-def test_the_output_of_a_job_that_ends_unsaved_is_of_the_same_moment_as_its_files():
-    (splicer := Splicer(never_repeats=True)).hold([Printout(0, STDOUT, 0, b"unsaved\n", 0, 1, 1)])
-    expect(all(line.rank is None for line in splicer.release(0, everything=True)), "an unsaved line was passed on")

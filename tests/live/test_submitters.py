@@ -141,4 +141,6 @@ def test_each_line_is_kept_once_through_a_move_a_crash_and_a_failure(client, tmp
 
 def test_wait_does_not_report_an_outage_as_a_failed_job(start_cluster, tmp_path):
     (stopped := start_cluster()).down()
-    assert "may still be running" in run_command("wait", "any", "-C", stopped.directory, cwd=tmp_path, status=75).stderr
+    for command in "wait", "attach":
+        done = run_command(command, "any", "-C", stopped.directory, cwd=tmp_path, status=75)
+        assert "may still be running" in done.stderr

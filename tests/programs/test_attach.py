@@ -21,6 +21,17 @@ COUNT = """n=0; until [ -e "$GO" ]; do n=$((n + 1)); echo "$PMI_RANK $n"; echo "
     [ $PMI_RANK != 0 ] || { echo $n >> log; echo $n > step.$n; rm -f step.$((n - 1)); }; sleep 0.02; done
     echo $n > last.$PMI_RANK; exit ${STATUS:-0}"""
 BUSY = 'until [ -e "$GO" ]; do echo busy; sleep 0.05; done'  # a program that is quiet is not saved
+RAISING = """
+import os, ebbtide
+class Raising(ebbtide.Job):
+    blocks = 1
+    def __init__(self, go): self.go = go
+    def setup(self, block): return {}
+    def step(self, block, state):
+        print("row", flush=True)
+        print("row", file=open("rows", "a"), flush=True)
+        return bool(os.stat(self.go))
+"""
 
 
 @pytest.fixture(scope="module")
@@ -211,6 +222,16 @@ def test_a_failure_that_is_resumed_takes_back_its_changes_and_marks_its_repeats(
     out, err = (process := start()).communicate(timeout=PATIENCE_S)
     assert (process.returncode, os.listdir(case), (case / "mesh").read_text()) == (0, ["mesh"], "mine")
     assert out.endswith(b"ended\n") and b"printed again" in err
+
+
+def test_lines_that_a_failed_job_has_not_saved_are_remarks_and_reach_a_pipe_once(start, client, job, case, go):
+    (case / "raising.py").write_text(RAISING)
+    client.submit(f"{case}/raising.py:Raising", {"go": str(go)}, submission_id=case.parent.name)
+    out, err = (process := start()).communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out, (case / "rows").exists()) == (1, b"", False) and b"ebbtide: unsaved: row\n" in err
+    go.touch(), client.resume(job)
+    out, _ = (process := start()).communicate(timeout=PATIENCE_S)
+    assert (process.returncode, out, (case / "rows").read_text()) == (0, b"row\n", "row\n")
 
 
 def test_a_new_folder_with_the_directorys_name_gets_none_of_the_jobs_files(start, client, job, case, go):

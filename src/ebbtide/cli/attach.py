@@ -12,7 +12,7 @@ import click
 from ebbtide.cli import output
 from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.options import job_argument, json_option, with_client
-from ebbtide.cli.outages import UNKNOWN_END, following, holding_up_down
+from ebbtide.cli.outages import UNKNOWN_END, exiting_if_unreachable, following, holding_up_down
 from ebbtide.cli.relay import Relay, say
 from ebbtide.cli.standard_input import Forwarder
 from ebbtide.cli.stop_signals import Signalled, StopSignals
@@ -34,7 +34,8 @@ def attach(client: Client, job: str, as_json: bool) -> None:
     The output goes on from where your last `run` or `attach` stopped. The files come to the directory from which the
     job was submitted, wherever you give this command. Ctrl-C cancels the job, and a hangup leaves it running.
     """
-    status = client.job(job)
+    with exiting_if_unreachable(job):
+        status = client.job(job)
     if status.owner != api.token_holder(client.access.token):
         raise ClientError(f"{status.id} is {status.owner}'s; `ebbtide logs -f` and `ebbtide result --files` read it")
     if not status.spec.directory_names:

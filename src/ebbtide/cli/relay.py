@@ -10,6 +10,7 @@ from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.logs import OWN_PREFIX
 from ebbtide.cli.writer import write_some
 from ebbtide.client import Client
+from ebbtide.client.splicer import UNSAVED_FOLLOWS
 from ebbtide.job.printed import STDERR, STDOUT
 from ebbtide.protocol import api
 
@@ -53,14 +54,20 @@ class Relay:
         return [f"{failure}. See `ebbtide logs {self._job}`" for failure in dict.fromkeys(self._failures)]
 
     def _copy(self, saved: bool) -> None:
+        """What an ended job has not saved may explain its end, but comes again if it is resumed. So it is a remark."""
         try:
-            after = self._delivery.positions
+            after, is_unsaved = self._delivery.positions, False
             for entry in self._client.logs(self._job, follow=lambda: self._follows, saved=saved, after=after):
-                if entry.rank is None:
+                if entry.rank is None and entry.text.rstrip("\n") == UNSAVED_FOLLOWS:
+                    is_unsaved = True
+                    say(UNSAVED_FOLLOWS)
+                elif entry.rank is None:
                     # Only a live log marks rollbacks.
                     if saved == all(self._awaits_saving.values()) and entry.at >= self._remarked_until:
                         say(entry.text.rstrip("\n"))
                         self._delivery.note_remark(entry.at)
+                elif is_unsaved and self._awaits_saving[entry.stream]:
+                    say("\n".join(f"unsaved: {line}" for line in entry.text.removesuffix("\n").split("\n")))
                 elif saved == self._awaits_saving[entry.stream]:
                     self._write(entry)
         except Exception as error:  # whatever ends this thread, the exit status must not claim that the output is whole

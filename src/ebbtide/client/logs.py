@@ -145,7 +145,7 @@ class LogReader:
 
         self._splicer.forget_copy()
         self._copy, self._copied = "", None
-        stored, reader = self._find(transport, with_unsaved)
+        stored, reader = self._find(transport, with_unsaved and not self._saved_only)
         for found in chain(read_printed(reader, stored.shelves, but=self._shelves), stored.damage):
             if isinstance(found, Exception | str):
                 self._losses.append(f"a part of the job's output: {found}")
@@ -154,6 +154,9 @@ class LogReader:
                 yield from self._splicer.saved(found, lambda: read_printed(reader, stored.shelves))
         self._shelves = stored.shelves
         self._splicer.saved_by(stored.ref.term if stored.ref else 0)
+        if with_unsaved and self._saved_only:  # a fast copy is no save, since an ended job will not go on from it
+            yield from self._read_copy(transport)
+            stored = self._copied or self._find(transport, with_unsaved)[0]
         # A later attempt deletes these pieces, so their loss is no damage.
         unsaved = read_printed(reader, [Shelf(0, stored.unsaved)])
         self._splicer.hold([found for found in unsaved if not isinstance(found, Exception)])

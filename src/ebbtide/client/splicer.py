@@ -11,6 +11,7 @@ from ebbtide.protocol.api import LogLine
 GAP_S = 30.0  # live output waits behind a gap for a checkpoint to fill that. After this long, the reader is told
 HELD_BYTES = 8 << 20  # if more than this waits, it is left for that checkpoint to bring too
 LINE_BYTES = 1 << 20  # a longer line is passed on in parts
+UNSAVED_FOLLOWS = "the rest of the output was not saved, so the job's files are from before it"
 _RECORD_BYTES = 256  # what a held record counts for, beside its data
 _ROLLBACK = "rollback: what the job printed after its last checkpoint is printed again"
 
@@ -46,7 +47,7 @@ class Splicer:
         self._held: list[Printout] = []  # unsaved output of the newest attempt
         self._newest_attempt = 0
         self._gaps: dict[tuple[_Stream, int], float] = {}  # by where each begins: since when it has held output back
-        self._has_told_of_wait = False
+        self._has_told_of_wait = self._has_marked_unsaved = False
 
     def saved(self, printout: Printout, history: Callable[[], Iterable[object]] = tuple) -> Iterator[LogLine]:
         """Takes the next saved record. Call `forget_copy` first, since the copy may be of another history.
@@ -68,6 +69,7 @@ class Splicer:
 
     def copied(self, printout: Printout) -> Iterator[LogLine]:
         """Takes the next record from the job's fast copy, after those that are saved. A rollback keeps it."""
+        yield from self._mark_unsaved(printout)
         yield from self._show(printout)
         self._copied[_stream(printout)] = printout.end
 
@@ -100,11 +102,10 @@ class Splicer:
                 self._gaps[gap] = gaps.get(gap, now)
                 self._held.append(printout)
             else:
+                yield from self._mark_unsaved(printout)
                 yield from self._show(printout, "" if self.is_over else ", until the next save")
         if sum(len(one.data) + _RECORD_BYTES for one in self._held) > HELD_BYTES:
             self._held = list({_stream(one): one for one in self._held}.values())
-        if self._never_repeats and any(self._shown[_stream(one)] > self._saved[_stream(one)] for one in held):
-            yield remark("the last of this output was not saved, so the job's files are from before it", self.last_at)
         waits_long = now - min(self._gaps.values(), default=now) >= GAP_S
         if waits_long and not self._has_told_of_wait:
             yield remark("some output waits for a checkpoint; `logs` without --follow shows the newest", self.last_at)
@@ -113,6 +114,13 @@ class Splicer:
     def unfinished_lines(self) -> Iterator[LogLine]:
         yield from map(LogLine.of, in_order(self._unfinished.values()))
         self._unfinished.clear()
+
+    def _mark_unsaved(self, printout: Printout) -> Iterator[LogLine]:
+        """A reader of saved output gets the rest once the job has ended, and is told where that begins."""
+        if self._never_repeats and not self._has_marked_unsaved and printout.end > self._shown[_stream(printout)]:
+            self._has_marked_unsaved = True
+            yield from self.unfinished_lines()
+            yield remark(UNSAVED_FOLLOWS, self.last_at)
 
     def _go_back(self, printout: Printout, history: Callable[[], Iterable[object]]) -> Iterator[LogLine]:
         """The job has given up saved work. Its lines may now have other lengths, so they are counted, not its bytes."""
