@@ -123,7 +123,21 @@ def test_launchers_at_once_that_append_to_one_file_all_keep_their_lines(case, tm
     assert (case / "sorted").read_text() == "".join(f"{line}\n".replace("$0", n) * ranks for n in "ab")
 
 
-def test_the_script_goes_on_after_its_programs_own_failure(case):
+def test_a_name_need_not_be_ascii_though_the_locale_is(case, monkeypatch):
+    script = "\ufeff#SBATCH -J böe -o %x.out\nsrun -n 1 sh -c 'echo $0 > größe' $SLURM_JOB_NAME\n"
+    (case / "flügel.sh").write_text(script, "utf-8")
+    for name, value in {"LC_ALL": "C", "PYTHONUTF8": "0"}.items():
+        monkeypatch.setenv(name, value)
+    run_command("batch", "--wait", "flügel.sh", cwd=case)
+    assert (case / "größe").read_text("utf-8") == "böe\n" and "status 0" in (case / "böe.out").read_text("utf-8")
+
+
+@pytest.mark.parametrize("is_operator", [True, False])
+def test_the_script_goes_on_after_its_programs_own_failure(shared_cluster, case, tmp_path, monkeypatch, is_operator):
+    if not is_operator:
+        with shared_cluster.client() as client:
+            client.add_user("scripter", tmp_path / "scripter.json")
+        monkeypatch.setenv("EBBTIDE_CLUSTER", str(tmp_path / "scripter.json"))
     run_command("batch", "--wait", "Allrun", "sh", "-c", "echo half > solution; exit 75", cwd=case)
     assert (case / "reconstructed").read_text() == "half\n"
 
