@@ -1,7 +1,7 @@
-"""Submitting a sweep and a large case, and fetching the sweep. Each is timed three times, as a command.
+"""Submitting a sweep and a large case, fetching the sweep, and tiny runs. Each is timed as a command.
 
-The sweep is 50 cases, of 2,350 files and 54 MB in all. The large case has 100,000 files of 500 bytes. No job runs while
-a submission is timed. Every fetched file is checked, and so is a run of the large case after its last change.
+The sweep is 50 cases, of 2,350 files and 54 MB in all. The large case has 100,000 files of 500 bytes. A tiny run has
+four ranks that make one reduction. Every fetched file and answer is checked, and so is the large case's last change.
 """
 
 import os
@@ -12,9 +12,26 @@ import tempfile
 import time
 from pathlib import Path
 
-from benchmarks.common import make_parser, warm_cluster
+from benchmarks.common import make_parser, until, warm_cluster
 
 CASES = 50
+QUIET = {"stdin": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+TINY_C = """#include <mpi.h>
+#include <stdio.h>
+int main() {
+    int rank, sum;
+    MPI_Init(0, 0);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    MPI_Reduce(&rank, &sum, 1, MPI_INT, MPI_SUM, 0, MPI_COMM_WORLD);
+    if (!rank) printf("%d\\n", sum);
+    return MPI_Finalize();
+}
+"""
+TINY_PYTHON = """import numpy
+from mpi4py import MPI
+if total := MPI.COMM_WORLD.reduce(numpy.int64(MPI.COMM_WORLD.rank)):
+    print(total)
+"""
 
 
 def fill(folder: Path, files: int, size: int) -> None:
@@ -27,43 +44,59 @@ def fill(folder: Path, files: int, size: int) -> None:
 
 
 def main() -> None:
-    make_parser("sweeps", __doc__).parse_args()
-    with warm_cluster(1, 2) as cluster, cluster.client() as client, tempfile.TemporaryDirectory() as scratch:
+    (parser := make_parser("sweeps", __doc__)).add_argument("--repeats", type=int, default=3)
+    repeats = range(parser.parse_args().repeats)
+    with warm_cluster(1, 4) as cluster, cluster.client() as client, tempfile.TemporaryDirectory() as scratch:
         sweep, large, field = Path(scratch, "sweep"), Path(scratch, "large"), "processor0/0/f1"
         for index in range(CASES):
             fill(sweep / f"case{index}", 47, 23_000)
         fill(large, 100_000, 500)
+        (tiny := Path(scratch, "tiny")).mkdir()
+        (tiny / "sum.py").write_text(TINY_PYTHON)
+        subprocess.run(["mpicc.mpich", "-xc", "-o", tiny / "sum", "-"], input=TINY_C, text=True, check=True)
+        os.sync()  # or the first submission would wait for the disk to take these files
 
-        def timed(what: str, folder: Path, *words: str) -> None:
-            command, began = [sys.executable, "-m", "ebbtide", *words], time.monotonic()
-            variables = os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory)}
-            subprocess.run(
-                command, cwd=folder, env=variables, stdin=subprocess.DEVNULL, capture_output=True, check=True
-            )
+        def timed(what: str, folder: Path, *words: str, command: str = "ebbtide") -> bytes:
+            began, variables = time.monotonic(), os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory)}
+            program = Path(sys.executable).with_name(command)
+            printed = subprocess.check_output([program, *words], cwd=folder, env=variables, **QUIET)
             print(f"{what}: {time.monotonic() - began:.2f} s", flush=True)
+            return printed
 
-        (gates := Path(scratch, "gate")).mkdir()
-        gate = client.run(["sh", "-c", f"until [ -e {scratch}/go ]; do sleep 1; done"], 1, directory=gates).id
-        run = "run", "-n", "1", "--parsable", "--after", gate
+        until("a machine", lambda: [machine for machine in client.machines() if machine.state == "up"])
+        for language, program in {"C": ["./sum"], "Python": [sys.executable, "sum.py"]}.items():
+            assert (
+                timed(f"a tiny run in {language}, by mpiexec", tiny, "-n", "4", *program, command="mpiexec") == b"6\n"
+            )
+            for what in "its first", *(["a tiny run"] * len(repeats)):
+                assert timed(f"{what} in {language}", tiny, "run", "-n", "4", *program) == b"6\n"
+
+        run = "run", "-n", "1", "--parsable"
         array = *run, "--array", f"0-{CASES - 1}"
-        for _ in range(3):
-            timed("a folder each", sweep, *array, "--name", "each", "--directory", "case{index}", "cp", field, "out")
-            timed("one folder for all", sweep, *array, "--name", "all", "cat", f"case{{index}}/{field}")
-            (large / field).write_text(changed := random.randbytes(250).hex())
-            timed("the large case, with one file changed", large, *run, "--name", "large", "cp", field, "out")
-        wanted = client.select("each-*", "larg[e]")
-        for job in client.jobs({"queued"}):
-            if job.id not in (gate, *wanted):
-                client.cancel(job.id)
-        Path(scratch, "go").touch()
-        assert all(client.wait(job).state == "completed" for job in wanted)
-        for attempt in range(3):
+        each = "--name", "each", "--directory", "case{index}", "cp", field, "out"
+        for attempt in repeats:
+            timed("a folder each, while they run", sweep, *array, *each)
+            assert all(client.wait(job).state == "completed" for job in client.select("each-*"))
             timed(
                 "fetching the sweep", sweep, "result", "each-*", "--files", str(out := Path(scratch, f"out{attempt}"))
             )
             for index in range(CASES):
                 assert (out / f"each-{index}/out").read_text() == (sweep / f"case{index}" / field).read_text()
-        assert client.save_files("large", Path(scratch, "out"))[0].read_text() == changed
+
+        gate = client.run(["sh", "-c", f"until [ -e {scratch}/go ]; do sleep 1; done"], 1, directory=tiny).id
+        for attempt in repeats:
+            timed("a folder each, held back", sweep, *array, "--after", gate, *each)
+            timed("one folder for all, held back", sweep, *array, "--after", gate, "cat", f"case{{index}}/{field}")
+            for what in ["the large case"] * (not attempt) + ["the large case, with one file changed"]:
+                (large / field).write_text(changed := random.randbytes(250).hex())
+                timed(what, large, *run, "--after", gate, "--name", "large", "cp", field, "out")
+        wanted = client.job("large").id
+        for job in client.jobs({"queued"}):
+            if job.id not in (gate, wanted):
+                client.cancel(job.id)
+        Path(scratch, "go").touch()
+        assert client.wait(wanted).state == "completed"
+        assert client.save_files(wanted, Path(scratch, "out"))[0].read_text() == changed
 
 
 if __name__ == "__main__":
