@@ -1,5 +1,7 @@
 """The `ebbtide` command. A subcommand's module is imported only when it is used, so that each starts quickly."""
 
+import atexit
+import gc
 import importlib
 import os
 import sys
@@ -139,6 +141,7 @@ def main() -> None:
     sys.set_int_max_str_digits(0)  # a job's result may be an integer of any length
     # Or importing NumPy spins for 0.1 s on every core. OpenBLAS still reads this old name, which no job inherits.
     os.environ.setdefault("GOTO_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # or Python takes a tenth of a second to collect all modules as it exits
     try:
         cli(prog_name="ebbtide")
     except Exception as error:

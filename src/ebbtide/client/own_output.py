@@ -2,14 +2,17 @@
 
 import os
 import stat
+import time
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from functools import lru_cache
 from pathlib import Path
 
 from ebbtide.base import linux
 
 ARRAY_VARIABLE = "EBBTIDE_BATCH_ARRAY"  # the process that leads all the tasks of a batch script's array
+_READERS_KEPT_S = 1.0
 
 
 def output_files() -> set[Path]:
@@ -17,21 +20,29 @@ def output_files() -> set[Path]:
 
     The tasks of a batch array share a folder, so what the other tasks' commands print to counts too.
     """
-    readers = defaultdict[str, list[str]](list)
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        with suppress(OSError):  # it has ended, or is another user's
-            if (source := os.readlink(f"/proc/{pid}/fd/0")).startswith("pipe:"):
-                readers[source].append(pid)
     ends = list(_written_by("self", ["1", "2"]))
     if (leader := os.environ.get(ARRAY_VARIABLE, "")).isdecimal():
         ends += (end for pid in linux.with_descendants(int(leader)) for end in _written_by(str(pid), ["1", "2"]))
     inherited = set(_written_by("self", os.listdir("/proc/self/fd")))  # as a script's lock is, by all its commands
+    has_pipes = any(end.startswith("pipe:") for end in ends)
+    readers = dict(_readers_of_pipes(frozenset(ends), time.monotonic() // _READERS_KEPT_S)) if has_pipes else {}
     for end in ends:  # which grows meanwhile
         for pid in readers.pop(end, ()):
             with suppress(OSError):
                 ends += _written_by(pid, ["1", "2"])
                 ends += set(_written_by(pid, os.listdir(f"/proc/{pid}/fd"), unless=stat.S_IRUSR)) - inherited
     return set(map(Path, ends))
+
+
+@lru_cache(1)
+def _readers_of_pipes(*_version: object) -> dict[str, list[str]]:
+    """Remembered for a moment, since each job of an array would otherwise look at all of the host's processes."""
+    readers = defaultdict[str, list[str]](list)
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        with suppress(OSError):  # it has ended, or is another user's
+            if (source := os.readlink(f"/proc/{pid}/fd/0")).startswith("pipe:"):
+                readers[source].append(pid)
+    return readers
 
 
 def _written_by(pid: str, descriptors: Iterable[str], unless: int = 0) -> Iterator[str]:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Any
+from typing import TYPE_CHECKING, Annotated, Any
 
 from msgspec import Meta, Struct, structs, to_builtins
 
@@ -44,8 +44,10 @@ from ebbtide.job.spec import (
     Variables,
 )
 from ebbtide.job.targets import locate_class, package_root
-from ebbtide.local import first_build
 from ebbtide.protocol import api
+
+if TYPE_CHECKING:
+    from ebbtide.local.first_build import BuildReport
 
 DEFAULT_WORKERS = 8
 
@@ -195,6 +197,8 @@ def prepare(
     environment = api.Environment(variables, list(given), remarks=remarks)
     if config.command:
         return _prepare_program(config, config.command, environment, planning, software, packing)
+    from ebbtide.local import first_build  # which brings the tracer, and takes a tenth of a second
+
     if config.keep_iterating is not None and config.from_job is None:
         raise ConfigError("--keep-iterating and --result-only (`keep_iterating`) need --from (`from_job`)")
     if config.variables not in (None, "new"):
@@ -251,7 +255,7 @@ def _as_shipped(python: Interpreter, software: Located) -> Interpreter:
     return structs.replace(python, path=str(path), folders=[*map(os.path.realpath, python.folders)], is_ebbtides=False)
 
 
-def _outside_imports(chosen: Plan, built: first_build.BuildReport) -> set[str]:
+def _outside_imports(chosen: Plan, built: "BuildReport") -> set[str]:
     """The top-level modules that the job imports, in its build or later, and that are not shipped with it."""
     sources = {path for path in chosen.runnable if path.suffix == ".py"}
     _, named = follow_imports(built.project.file.read_text("utf-8-sig", "replace"), sources)

@@ -53,4 +53,6 @@ def _holds_any(name: str, metadata: Path, modules: set[str]) -> bool:
     if modules & {name.replace("-", "_"), *(package.read_text("top_level.txt") or "").split()}:
         return True
     record = "\n" + (package.read_text("RECORD") or "")
+    if not any(f"\n{module}" in record for module in modules):  # far quicker than the pattern
+        return False
     return bool(re.search(rf"\n(?:{'|'.join(map(re.escape, sorted(modules)))})[/.][^,]*(?:py|so),", record))
