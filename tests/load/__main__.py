@@ -58,6 +58,11 @@ SETTINGS = {
     "environment": (0.25, "the share of programs that come with --environment"),
     "wrapped": (0.1, "the share of programs that run under a script"),
     "spin": (0.0, "the share of programs that compute where the others sleep"),
+    "batch": (0.0, "the share of programs that a script starts, under `batch`"),
+    "again": (0.0, "the share of programs that are resumed and attached to after each stop"),
+    "meddle": (0.0, "the share of programs whose user changes the folder meanwhile"),
+    "alike": (0.0, "the share of environments that are a user's usual one, so that jobs share a stored copy"),
+    "whole": (0.0, "the share of jobs whose policy never shares cores"),
 }
 
 

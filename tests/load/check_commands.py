@@ -1,4 +1,4 @@
-"""What `run`, `attach`, `logs`, `wait` and `submit --array` print, bring back and exit with."""
+"""What `run`, `attach`, `batch`, `logs`, `wait` and `submit --array` print, bring back and exit with."""
 
 # ruff: noqa: B023 (`Record.check` calls its function at once)
 
@@ -55,6 +55,61 @@ def check_printed(record, name, life, text, where, least=None, most=None, only=(
         )
 
 
+def folder_at_end(record, life):
+    mine = models.SHIPPED | (models.MEDDLED if any(e["job"] == life[0] for e in record.of("meddled")) else {})
+    kept = {f".ebbtide-kept/{life[0]}/{name}": mine.pop(name) for name in ("stale.txt", "notes.txt")}
+    return mine | record.model(life).files() | kept
+
+
+def check_again(record):
+    """A program that was stopped, resumed and taken up again ends as if it had never been stopped."""
+    for ran in record.of("ran again"):
+        id, where = ran["job"], f"{ran['job']} {record.when(ran)}"
+        if len(record.lives[id]) != 1 or any(a < ran["at"] for a, _, _ in record.effects(id, "delete")):
+            continue
+        life, files = (id, record.lives[id][0]), unedited(ran["files"])
+        for stream, text in enumerate((ran["out"], ran["err"]), 1):
+            check_printed(record, "the output across resumes", life, text, where, 10**6, only=[stream])
+        files.pop(f".ebbtide-kept/{id}.later", None)
+        want = folder_at_end(record, life)
+        record.check(
+            "the files across resumes",
+            files == want,
+            lambda: f"{where} {[n for n in {*files, *want} if files.get(n) != want.get(n)]}",
+        )
+
+
+def check_scripts(record):
+    """`batch` runs a script once. It goes on after its program's own end, with the files, and after no other."""
+    for e in (e for e in record.of("script") if not e["given_up"]):
+        id, trace, where = e["job"], e["trace"], f"{e['job']} {record.when(e)} exit {e['code']} {e['err'][-700:]}"
+        if not e["is_started"]:
+            away = record.faults_near(e["began"], e["at"], "contr|etcd|records|down|black", 10)
+            record.check("`batch` starts its script unless no controller leads", away and not trace, lambda: where)
+            continue
+        record.check("a script runs once", trace.count("begun") == 1, lambda: f"{trace} {where}")
+        killed = e["signalled"] and e["code"] == 143
+        record.check(
+            "`batch --wait` exits as the script did", e["code"] == (7 if trace[1:] else 143) or killed, lambda: where
+        )
+        if not id or not record.lives[id]:
+            record.check("a refused job stops its script", not trace[1:], lambda: where)
+            continue
+        out, err, code = e["repeat"]
+        record.check("a repeated `batch` is the first", code == e["code"] or not out, lambda: f"{code} {err} {where}")
+        life, status = (id, record.lives[id][0]), record.programs[id]["case"]["status"]
+        if trace[1:]:
+            found, want = unedited(e["found"]), record.model(life).files()
+            good = trace[1:] == [str(status)] and found.items() >= want.items()
+            record.check("a script goes on only with finished results", good, lambda: f"{trace} {where}")
+        elif e["signalled"] and not record.faults_near(e["began"], e["at"], "controllers|down"):
+            record.check(
+                "`kill` cancels a script's job",
+                re.search("cancelled|completed|failed|suspended|no job", record.ran[id]["err"]),
+                lambda: where,
+            )
+
+
 def check_commands(record):
     for id, ran in record.ran.items():
         case, where = record.programs[id]["case"], f"{id} {record.when(ran)} exit {ran['code']}"
@@ -95,7 +150,8 @@ def check_commands(record):
             ended
             or (ran["code"] == 1 and cancelled)
             or (ran["code"] == 75 and limited)
-            or -ran["code"] in ran["signalled"],
+            or (ran["code"] is None and (cancelled or limited))  # its script was stopped
+            or -(ran["code"] or 0) in ran["signalled"],
             lambda: f"{where} {own[-4:]}",
         )
         if ran["code"] == 75 and "was shut down" in ran["err"]:
@@ -112,7 +168,14 @@ def check_commands(record):
                 for e in [*record.events, {"words": ["down"], "at": math.inf}]
                 if e.get("words") == ["down"] and e["at"] > down
             )
-            record.check("`run` exits at `down`, and not at the next `up`", ran["at"] < gone + 1, lambda: where)
+            if (attached_at := ran.get("attached_at") or 0) < gone:
+                record.check("`run` exits at `down`, and not at the next `up`", ran["at"] < gone + 1, lambda: where)
+            else:  # no controller had answered this command, so none could tell it
+                record.check(
+                    "`attach` to a job that `down` has suspended exits", ran["at"] < attached_at + 6, lambda: where
+                )
+        if re.search(r"no controller answered.*\n\Z", ran["err"]) and ran["attached"]:
+            record.check("`attach` does not take an outage for a failure", ran["code"] == 75, lambda: where)
         record.check(
             "its own lines are marked",
             all(line.startswith("ebbtide: ") for line in own if "ibrar" not in line),
@@ -125,8 +188,11 @@ def check_commands(record):
         )
         check_printed(record, "the output of `run`", life, ran["out"], where, 10**6 if ended else None, only=[1])
         check_printed(record, "the output of `run`", life, ran["err"], where, 10**6 if ended else None, only=[2])
-        files, want = unedited(ran["files"]), m.files() | {"deck.txt": models.SHIPPED["deck.txt"]}
-        want |= {f".ebbtide-kept/{id}/{name}": models.SHIPPED[name] for name in ("stale.txt", "notes.txt")}
+        files, want = unedited(ran["files"]), folder_at_end(record, life)
+        if any(e["job"] == id and e["at"] < ran["at"] for e in record.of("meddled")):
+            record.check(
+                "nothing of the user's is lost", {*models.MEDDLED.values()} <= {*files.values()}, lambda: where
+            )
         if case["status"]:  # the list by which a resumed job knows the files of its own ending
             files.pop(f".ebbtide-kept/{id}.later", None)
         if case["outside"] == "stray" and not any(
@@ -146,8 +212,8 @@ def check_commands(record):
                 lambda: f"{where} {[n for n in {*files, *want} if files.get(n) != want.get(n)]}",
             )
         elif (
-            not list(record.effects(id, "resume"))
-            and not (ran["code"] < 0 and ran["attached"] and "cancel" not in ran["err"])
+            not any(a < ran["at"] for a, _, _ in record.effects(id, "resume"))
+            and not ((ran["code"] or 0) < 0 and ran["attached"] and "cancel" not in ran["err"])
             and not re.search("may still be running|broke.*\n.*cancelled after", "\n".join(own))
         ):
             steps, out = [files.get(f"rank{r}/log.txt", "").count("\n") for r in range(m.blocks)], streams(ran["out"])

@@ -4,8 +4,23 @@
 
 import math
 import re
+from collections import defaultdict
 
 from tests.load.record import HITS, SEES_ALL, earlier_pairs
+
+
+def check_environments(record, end, listed):
+    """Jobs share a stored environment, which stays for as long as any of them, and no longer."""
+    users = defaultdict(list)
+    for life in list(record.seen):
+        if (s := record.full(life)) and (shipped := s["spec"].get("environment")):
+            users[shipped["sha256"]].append(life[0])
+    for sha256, ids in users.items():
+        where, is_stored = f"{sha256[:8]} of {ids}", sha256 in end["environments"]
+        if listed.intersection(ids):
+            record.check("an environment stays with its last job", is_stored, lambda: where)
+        elif all(b < end["at"] - 30 for id in ids for _, b, _ in record.effects(id, "delete")):
+            record.check("an environment goes with its last job", not is_stored, lambda: where)
 
 
 def check_pool(record):
@@ -104,6 +119,8 @@ def check_pool(record):
             for id, _ in record.lists
             and max((one for one in record.lists if one[3] == "list"), key=lambda one: one[0])[2]
         }
+        if end.get("environments") is not None:
+            check_environments(record, end, listed)
         for id in list(record.lives) if end["stored"] else ():
             # A job's folder is <id>.<incarnation>. A try of a submission that was cut short may leave its upload for
             # an hour, but never anything that a job has saved.

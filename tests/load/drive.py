@@ -130,4 +130,5 @@ def settle(run):
         return any(f.is_file() for part in ("state", "output", "manifest", "written") for f in (d / part).rglob("*"))
 
     sizes = {d.name: (sum(f.stat().st_size for f in d.rglob("*") if f.is_file()), ran(d)) for d in folder.glob("*")}
-    run.note("end", left=[job["id"] for job in left], stored=sizes)
+    packs = sorted({pack.parents[1].name for pack in folder.parent.glob("environments/*/*/*.index")})
+    run.note("end", left=[job["id"] for job in left], stored=sizes, environments=packs if sizes else None)

@@ -136,6 +136,7 @@ class Braid:
 
 
 SHIPPED = {"deck.txt": f"{DECK}\n", "stale.txt": "stale\n", "notes.txt": "notes\n"}
+MEDDLED = {"notes.txt": "my new notes\n", "mine.txt": "mine\n"}  # which the user writes after the submission
 
 
 def compare(mpicc, mpiexec):

@@ -141,11 +141,12 @@ class Run:
         self.helpers.append(thread := threading.Thread(target=guarded, daemon=True))
         thread.start()
 
-    def spawn(self, who, words, folder, stdin=subprocess.DEVNULL):
+    def spawn(self, who, words, folder, stdin=subprocess.DEVNULL, **variables):
+        variables |= {"EBBTIDE_CLUSTER": str(self.files[who]), "XDG_STATE_HOME": str(self.out / "state")}
         child = subprocess.Popen(
             ["ebbtide", *map(str, words)],
             cwd=folder,
-            env=os.environ | {"EBBTIDE_CLUSTER": str(self.files[who]), "XDG_STATE_HOME": str(self.out / "state")},
+            env=os.environ | variables,
             stdin=stdin,
             stdout=subprocess.PIPE,
             stderr=subprocess.PIPE,

@@ -107,6 +107,10 @@ class User:
             else None
         )
 
+    def chance(self, setting):
+        """A setting of 0 takes no draw, so a seed keeps its meaning."""
+        return bool(share := getattr(self.run.args, setting)) and self.random.random() < share
+
     def queueing(self):
         """A priority, whether it is preemptible, and the jobs that it awaits."""
         draw = self.random
@@ -161,6 +165,8 @@ class User:
         }
         spec = {**template["spec"], "name": f"w{number % 3}", "params": params, "blocks": blocks, "limits": limits}
         spec |= {"variables": "new"} if source and kind == "Weave" else {}
+        if self.chance("whole"):
+            spec |= draw.choice([{"policy": "fixed"}, {"policy_options": {"lend": 0}}])
         if run.args.private or (not source and draw.random() < run.args.each):
             spec |= {"folders": "each"}
         elif source:

@@ -2,7 +2,8 @@
 
 from collections import Counter
 
-from tests.load.check_commands import check_commands, check_syncs
+from tests.load.check_commands import check_again, check_commands, check_scripts, check_syncs
+from tests.load.check_cores import check_cores, check_waves
 from tests.load.check_data import check_data
 from tests.load.check_edits import check_edits
 from tests.load.check_jobs import check_losses, check_pace, check_status
@@ -20,7 +21,11 @@ CHECKS = (
     check_data,
     check_edits,
     check_commands,
+    check_again,
+    check_scripts,
     check_syncs,
+    check_cores,
+    check_waves,
     check_people,
     check_queue,
     check_pool,
@@ -37,6 +42,8 @@ def report(record, verbosity):
     print(f"{len(record.seen)} jobs ({len(record.programs)} programs), {resizes} resizes, {rollbacks} rollbacks")
     print(f"{len(record.calls)} requests, {len(record.of('read'))} reads of saved data")
     print(f"{len(record.faults)} faults: {dict(Counter(f['what'] for f in record.faults))}")
+    sharers = [[s["rollbacks"] for s in seen if s["claim"] is not None] for seen in record.seen.values()]
+    print(f"{sum(map(bool, sharers))} jobs shared cores, {sum(len(set(one)) > 1 for one in sharers)} across a rollback")
     copies = [
         note
         for path in record.out.glob("history/controller-*")
