@@ -5,15 +5,7 @@
 import math
 
 from tests.load.check_requests import check_register
-from tests.load.record import SEES_ALL, newest
-
-NEEDS = {
-    "read": ("logs", "resizes", "seats"),
-    "steer": ("scale", "unpin", "limits", "suspend", "resume", "cancel", "edits"),
-    "delete": ("delete",),
-    "own": ("share",),
-}
-LEVELS = [None, "see", "read", "steer", "delete", "own"]
+from tests.load.record import LEVELS, NEEDS, SEES_ALL, newest
 
 
 def check_people(record):

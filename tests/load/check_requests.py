@@ -94,9 +94,7 @@ def check_repeats(record):
                     repeat and any(a < call["at"] and b > began for a, b, _ in deletes),
                     lambda: record.when(call),
                 )
-            if call["began"] <= first["at"] or (
-                call["status"] in (403, 404) and list(record.effects(call["job"], "share"))
-            ):
+            if call["began"] <= first["at"] or record.has_lost_right(first, call):
                 continue
             record.check(
                 f"a key has one fate ({first['op']})",
@@ -194,7 +192,7 @@ def check_requests(record):
     for calls in keys.values():
         first = min(calls, key=until)
         for call in calls:
-            if call["began"] > first["at"]:
+            if call["began"] > first["at"] and not record.has_lost_right(first, call):
                 record.check(
                     f"a key has one fate ({first['op']})",
                     (call["status"] == 200) == (first["status"] == 200),

@@ -18,6 +18,13 @@ ENDED = ("completed", "failed", "cancelled")
 STEERS = ("unpin", "limits", "suspend", "resume", "cancel", "share")  # the requests that a job's status answers
 SEES_ALL = ("operator", "wall")
 HITS = "seat|machine|agent|preempt|wave|blackout|rank"  # the faults that may cause a rollback
+NEEDS = {
+    "read": ("logs", "resizes", "seats"),
+    "steer": ("scale", "unpin", "limits", "suspend", "resume", "cancel", "edits"),
+    "delete": ("delete",),
+    "own": ("share",),
+}
+LEVELS = [None, "see", "read", "steer", "delete", "own"]
 
 
 def read_events(out):
@@ -153,6 +160,15 @@ class Record:
                     yield min(call["began"] for call in calls), first["at"], first
             elif any(call["status"] is None for call in calls):
                 yield min(call["began"] for call in calls), math.inf, calls[0]
+
+    def has_lost_right(self, first, repeat):
+        """Whether the repeat was turned away after a share had taken the right to it. Rights come before keys."""
+        need = next((LEVELS.index(level) for level, ops in NEEDS.items() if repeat["op"] in ops), 0)
+        return repeat["status"] in (403, 404) and any(
+            b > first["began"] and a < repeat["at"] and LEVELS.index(share["body"]["allow"]) < need
+            for a, b, share in self.effects(repeat["job"], "share")
+            if share["body"]["user"] == repeat["who"]
+        )
 
     def full(self, life):
         return next((s for s in self.seen[life] if "spec" in s and not s["is_outline"]), None)
