@@ -98,6 +98,8 @@ def check_scripts(record):
         out, err, code = e["repeat"]
         record.check("a repeated `batch` is the first", code == e["code"] or not out, lambda: f"{code} {err} {where}")
         life, status = (id, record.lives[id][0]), record.programs[id]["case"]["status"]
+        if re.search(rf"failed after .*: exit status {status}:", record.ran[id]["err"]) and not e["signalled"]:
+            record.check("a script goes on when its program fails", trace[1:], lambda: where)
         if trace[1:]:
             found, want = unedited(e["found"]), record.model(life).files()
             good = trace[1:] == [str(status)] and found.items() >= want.items()

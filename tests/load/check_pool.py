@@ -15,11 +15,17 @@ def check_environments(record, end, listed):
     for life in list(record.seen):
         if (s := record.full(life)) and (shipped := s["spec"].get("environment")):
             users[shipped["sha256"]].append(life[0])
+    # An upload that was cut short keeps its own for an hour.
+    uploading = {sha256 for folder, sha256 in end.get("shippers", ()) if folder.partition(".")[0] not in listed}
+    strays = set(end["environments"]) - users.keys() - uploading
+    record.check("a refused job leaves no environment", not strays, lambda: str(strays))
     for sha256, ids in users.items():
         where, is_stored = f"{sha256[:8]} of {ids}", sha256 in end["environments"]
         if listed.intersection(ids):
             record.check("an environment stays with its last job", is_stored, lambda: where)
-        elif all(b < end["at"] - 30 for id in ids for _, b, _ in record.effects(id, "delete")):
+        elif sha256 not in uploading and all(
+            b < end["at"] - 30 for id in ids for _, b, _ in record.effects(id, "delete")
+        ):
             record.check("an environment goes with its last job", not is_stored, lambda: where)
 
 

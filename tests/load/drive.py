@@ -131,4 +131,6 @@ def settle(run):
 
     sizes = {d.name: (sum(f.stat().st_size for f in d.rglob("*") if f.is_file()), ran(d)) for d in folder.glob("*")}
     packs = sorted({pack.parents[1].name for pack in folder.parent.glob("environments/*/*/*.index")})
-    run.note("end", left=[job["id"] for job in left], stored=sizes, environments=packs if sizes else None)
+    shippers = [(note.parents[3].name, note.parents[1].name) for note in folder.glob("*/environments/*/*/*")]
+    shipped = {"environments": packs, "shippers": shippers} if sizes else {}
+    run.note("end", left=[job["id"] for job in left], stored=sizes, **shipped)
