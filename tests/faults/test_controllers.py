@@ -1,9 +1,14 @@
 """Controllers and the cloud hang, die and come back under a real job, which must not notice."""
 
+import contextlib
 import time
+from pathlib import Path
 
 import pytest
 
+from ebbtide.base import linux
+from ebbtide.cluster.processes import identify
+from ebbtide.directory.attempts import remove_attempts
 from tests.conftest import eventually
 
 SILENCE_S = 8.0  # well past the 5 s after which a machine is given up
@@ -82,3 +87,25 @@ def test_a_leader_that_wakes_after_a_takeover_has_no_effect(start_scenario):
         assert scenario.recorded("controller", kind, since, name=old.name) == []
     assert scenario.status.machines == machines and scenario.cluster.leader() != old
     scenario.assert_ends_right(rollbacks=0)
+
+
+def traced_below(workers):
+    found = []
+    for pid in (pid for worker in workers for pid in linux.with_descendants(worker.pid)):
+        with contextlib.suppress(OSError):  # it has ended meanwhile
+            found += [pid] * ("TracerPid:\t0\n" not in Path(f"/proc/{pid}/status").read_text())
+    return found
+
+
+def test_with_no_controller_the_ranks_of_a_replaced_attempt_end(start_scenario):
+    """A machine that was cut off during a rollback finds its folder gone, and nobody to dismiss its workers."""
+    scenario = start_scenario()
+    workers = [identify(task.pid) for task in scenario.members()]
+    (parent,) = Path(scenario.cluster.config.shared_folder).glob(f"*/{scenario.job}*")
+    assert traced_below(workers)
+    (controller := scenario.cluster.service("controller-0")).stop()
+    remove_attempts(parent, 2)
+    eventually(lambda: not traced_below(workers), 60)
+    assert all(worker.alive for worker in workers)  # so it was not the machine's lease that ended them
+    controller.start()
+    scenario.assert_ends_right(rollbacks=1)
