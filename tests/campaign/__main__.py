@@ -12,6 +12,7 @@ The seed fixes the jobs and the choice of faults. Timing is real, so two runs of
 """
 
 import argparse
+import faulthandler
 import sys
 from collections import Counter
 from pathlib import Path
@@ -44,6 +45,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=300.0, help="with -C, for how long to submit and scale [300]")
     given = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
+    faulthandler.enable()  # the clients run Ebbtide's code in this process
     directory = given.directory.absolute()
     if given.cluster and (given.large or given.sharing):
         parser.error("--large and --sharing need the campaign's own cluster, so they do not go with -C")
