@@ -60,4 +60,15 @@ These were judged later, again by a model that wrote none of them, on an overloa
 
 The same seed was then run once on 15 quiet cores. It met every demand for coverage, with no wrong answer and a clean audit, but the watch for leaks failed it: three ranks outlived their folder by over 30 s.
 The history has no ranks' ids, but only one worker outlived its attempt for so long. Its machine was cut off 0.2 s before its job rolled back, the leader was killed a second later, and then all controllers for 45 s.
-It was dismissed 2 s after they were back. So the watch's 30 s are not, as its comment says, longer than any injected pause, and a worker of a broken attempt stays until a controller speaks. Neither has been changed.
+It was dismissed 2 s after they were back. The watch is unchanged, and [the product was mended](bugs/replaced-attempt-keeps-its-ranks.md).
+
+## Tried again for 0.6.0
+
+Each test that is weaker than under claims was tried once more in its old form. The product passes none of them, so none is put back.
+
+| old demand | now |
+| --- | --- |
+| Lending bills under 0.85 of `fixed`, with twelve blocks a worker. | 0.96, and 0.90 with three. |
+| In a drought, the neighbours of a job that leaps take under 1.06. | It still fails, as [an expected failure](bugs/steering-misses-in-simulation.md). |
+| A busy memory bus that the probe misses is not taken for work, with no other job on the machine. | It still fails, as an expected failure in `tests/known_issues/test_pool.py`. |
+| No job starts in cores that another has yet to leave. | Read. It speaks of claims, which are gone. |

@@ -188,7 +188,7 @@ Each had `--faults 300` and a seed that was used once, on a host with about thre
 | 9310 | `--large` | 637d5ffb | 16 | 325 | 23 | clean, on 99,477 facts. It filled 51 GiB. |
 | 9311 | | 2c1f0897 | 6, beside tests | 332 | 18 | **failed** 1 check of coverage: 126 faults struck in mid-handoff, and 128 were needed. The audit held on 90,952 facts. |
 | 9312 | | just before a93f50cb | 12 | 329 | 22 | clean, on 99,617 facts |
-| 9313 | `--sharing`, most jobs with slack | a93f50cb | 12 | 0 | 0 | **ended** after about 7 s with no message, while its cluster ran on. We did not find why. |
+| 9313 | `--sharing`, most jobs with slack | a93f50cb | 12 | 0 | 0 | **ended** after about 7 s with no message, while its cluster ran on. [A likely cause](bugs/run-crashes-its-caller.md) was found later. |
 | 9314 | the same | a93f50cb | 12 | 601 | 22 | **failed** 1 check of coverage: the computing Python job never shared. The audit held on 164,748 facts. |
 | 9315 | `--sharing --slack` | just before 4341a3aa | 12 | 337 | 38 | **failed:** only 116 faults struck in mid-handoff, and seven machines leaked for 252 to 283 s. For 220 s of the run no process wrote any event and the campaign's monotonic clock stood still, so the host seems to have been suspended. Every fault on shared cores struck. |
 | 9316 | `--sharing` | just before ece08aa0 | 12 | 600 | 28 | **failed** 2 checks of coverage: the computing Python job was never struck as it floated, and no holder lost its core. The audit held on 175,338 facts. |

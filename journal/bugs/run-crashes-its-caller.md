@@ -3,6 +3,8 @@
 Status: fixed
 
 **Found by** the fault campaign, whose own process once died of a segmentation fault in `libpython` while its clients called `ebbtide.run` from threads. We have no stack of that crash, so the cause below is the likely one, and not proved for it.
+That was `--sharing` with seed 9341. Seed 9313 had ended with no message 7 s after its start, which is when all its clients' threads make their first jobs. Its code had the same two calls, so it was probably this too.
+The campaign now prints a stack if it crashes.
 
 **Cause.** Each call of a job's constructor recorded the state of C's `rand`. The only way to find that state is to swap in a spare buffer with `initstate`, and swap back with `setstate`.
 If two threads overlapped, the second took the first one's spare for the true state, and put it back after Python had freed it. The next swap then wrote into Python's heap.
