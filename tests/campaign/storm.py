@@ -4,6 +4,7 @@ import contextlib
 import random
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -36,6 +37,7 @@ AIMED_AT_RANKS = tuple(f"{what}_in_{phase}" for phase in ("drain", "restore") fo
 ON_HOLDS = {("move", True): 200, ("move", False): 600, ("save", True): 600, ("save", False): 600}
 ON_CONTROLLERS = ("kill_controller", "pause_controller")
 ON_STORES = ("kill", "pause", "empty", "old", "empty", "old", "outage")
+FIRST_RESTORES = 3  # of each kind of job, which have a lane of their own
 FIRST_ORDER_S = 3.0  # the longest that a fault waits for a requested handoff to begin
 DROUGHT_S, LONGEST_DROUGHT_S = 8.0, 60.0  # a shortage of machines lasts until some launch has been refused
 BY_REPORT_ALONE = 0.25  # the share of aimed faults that are timed by the controller's report alone
@@ -69,6 +71,7 @@ class Storm:
         self._enough, self._local, self._blackout_every = enough, local, blackout_every
         self._over = threading.Event()
         self._besides: list[str] = []  # faults aimed at rare moments, which must not displace the others
+        self._first_restores: Counter[bool] = Counter()  # by whether the victim was a program
         self._controllers, self._stores = threading.Lock(), threading.Lock()  # each is held while one is harmed
         lanes = [self._on_tasks, self._on_tasks, self._on_cloud]
         if local:
@@ -77,6 +80,7 @@ class Storm:
         on_holds = [partial(self._on_holds, *kind, gaps * gap_s) for kind, gaps in ON_HOLDS.items()]
         lanes += [self._on_drains, self._on_restores, *on_holds] * local
         lanes += [partial(self._on_handoffs, HandoffTally(injector, self.aimed_elsewhere))] * keeps_half
+        lanes += [partial(self._on_first_restores, of_programs) for of_programs in (False, True)] * keeps_half
         self._threads = ThreadPoolExecutor(len(lanes))
         self._lanes = [
             self._threads.submit(self._repeat, lane, random.Random(f"{seed}/faults/{number}"))
@@ -219,25 +223,40 @@ class Storm:
             jobs = [job.id for job in self._client.jobs(["starting", "recovering"])]
             self._on_ranks(draw, "restore", jobs, "worker", ("restoring", "thawed"))
 
-    def _on_ranks(self, draw: random.Random, phase: str, jobs: list[str], role: str, steps: Sequence[str]) -> None:
+    def _on_first_restores(self, of_programs: bool, draw: random.Random) -> None:
+        """Most attempts may have nothing to restore, or be of one kind of job. Both kinds must be struck."""
+        with self._skip_if_down():
+            if jobs := [job for job in self._client.jobs(["starting", "recovering"]) if job.saved is not None]:
+                programs = {one["job"] for one in self._injector.recorded("injector", "expected", program=True)}
+                jobs = [job.id for job in jobs if (job.id in programs) == of_programs]
+            if self._on_ranks(draw, "restore", jobs, "worker", ("restoring", "thawed"), is_besides=True):
+                self._first_restores[of_programs] += 1
+        self._over.wait(None if self._first_restores[of_programs] >= FIRST_RESTORES else 0.1)
+
+    def _on_ranks(
+        self, draw: random.Random, phase: str, jobs: list[str], role: str, steps: Sequence[str], is_besides=False
+    ) -> bool:
         """Watches a job's histories until the first of `steps`, since the phase is too short to hit through the API."""
         what, for_s = draw.choice(ON_RANKS), draw.choice([0.3, 2.0, 6.0])
         if not jobs:
             self._over.wait(0.1)
-            return
+            return False
         job, deadline = self._client.job(draw.choice(jobs)), time.monotonic() + FIRST_ORDER_S
         tasks = [task for task in self._client.seats(job.id) if task.state != "lost"]
         files = self._injector.files(role, job=job.id, term=job.term)
         while steps[0] not in latest_steps(files, steps):
             if self._over.wait(0.005 if files else 0.1) or not files or time.monotonic() > deadline:
-                return
+                return False
         victims = "coordinator" if what.endswith("coordinator") else "worker"
         heads = map(head, files if victims == role else self._injector.files(victims, job=job.id, term=job.term))
         # A task's own history has its process id sooner than the controller does.
         pids = {one["seat"]: one["pid"] for one in heads}
         found = [msgspec.structs.replace(task, pid=pids[task.seat]) for task in tasks if task.seat in pids]
-        if found and self._injector.task(what, job.id, draw.choice(found), for_s, name=f"{what}_in_{phase}"):
-            self._over.wait(draw.uniform(0.0, 40 * self._gap_s))
+        if not (found and self._injector.task(what, job.id, draw.choice(found), for_s, name=f"{what}_in_{phase}")):
+            return False
+        self._besides += [what] * is_besides
+        self._over.wait(draw.uniform(0.0, 40 * self._gap_s))
+        return True
 
     def _on_controllers(self, draw: random.Random) -> None:
         if self._over.wait(draw.uniform(8.0, 25.0)):
