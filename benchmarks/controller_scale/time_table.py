@@ -24,6 +24,7 @@ from benchmarks.controller_scale.host_use import STATES, Host, Use
 from ebbtide.lab.audit.reading import Event
 
 MOST_NAMED = 3
+SERVICES = {"The controllers' host": "ebbtide.control", "Garage's hosts": "garage", "SeaweedFS's hosts": "weed"}
 KINDS = ("programs", True), ("Python jobs", False)
 
 
@@ -209,7 +210,7 @@ def finishing_times(run: Run, phases: dict[str, list[Span]]) -> Iterator[list[st
 def host_shares(run: Run, phases: dict[str, list[Span]]) -> Iterator[list[str]]:
     uses = {phase: run.use(spans, _ninetieth(spans)) for phase, spans in phases.items()}
     end, others = run.events("controller", "ended")[-1]["t"], set(run.hosts) - set(run.homes.values())
-    for name, process in ("The controllers' host", "ebbtide.control"), ("Store hosts", "garage"):
+    for name, process in SERVICES.items():
         spans = [(run.hosts[host], run.origin, end) for host in others]
         uses[f"{name}, throughout"] = Use(span for span in spans if Use([span]).share(f"used by {process}"))
     yield ["phase", *STATES, "a process queued for a core", "sent; disk, MB/s a host", "the largest users"]
