@@ -136,3 +136,36 @@ The first run's late job had 88 interpreters. Its 21 holds for saves and copies 
 ## The rehearsal on 45 machines
 
 The question: were those jobs late because twelve hosts shared three CPUs, or will they be late with a core for each host too? One VM cannot give 45 hosts and their stores a core each.
+
+## The rehearsal on 45 machines, with the stampede and the wave
+
+It had 18 jobs, one rank a worker, and Garage on three hosts of four cores. All answers were right, the audit was clean, and the wave rolled no job back. **But four jobs were late by Ebbtide's verdict,** the worst at 1.136.
+That was a Python job of 52 workers and 512 s, which may lose 51 s.
+
+| it lost to | s | why |
+| --- | --- | --- |
+| 19 holds, for saves and copies | 27 | A hold costs each rank about 70 ms of processor time, and sixteen take their turns on one core. |
+| Its start | 19 | Sixteen interpreters and their workers start on one core. |
+| Its other iterations | 17 | Each lost 0.08 s in the median, or 5 ms for each rank of a core. |
+| Its final save | 7 | It waited for the store. |
+
+**Most of that is the stand-in,** since a machine of sixteen cores would do the first three side by side. On one core of another VM, `mpiexec` took 4.9 to 5.1 s to start and end sixteen ranks that import NumPy and mpi4py.
+Ebbtide took 5.9 s until the first iteration there, or 7.6 s under a profiler. Two thirds of that processor time was the ranks', and a third their workers'. The baseline leaves out an interpreter's start, so the verdict charges Ebbtide for all of it. We did not change the verdict.
+
+**The holds were a fault of the product too.** Saves were spaced by one worker's processor time, as if each had a core. Any job whose ranks share cores, or whose links are slow, stands still for longer than that says.
+
+| option | verdict |
+| --- | --- |
+| Multiply the processor time by the workers on a core | It would put these saves four minutes apart, though most of that time passes while ranks wait. |
+| Go by the time for which ranks are held | It showed 0.5 s of the 1.15. The rest passes while ranks are thawed and link up again. |
+| The measure for tight jobs, for all | It compares the share of a round that is spent computing, which swings with a job's load. |
+| **The overhead of the round with the hold, beyond the usual** | Chosen. The meter already has it, for a resize's pause, and it leaves out waits for shared cores. |
+
+The least of the last three counts, so a job's first three saves come as before. The share is a tight job's 1.4%, and the gap at most 100 s. A crash loses more than 30 s of work only if each hold costs over 0.4 s.
+
+**Garage cannot take the full run.** Its hosts were under a fifth busy, so we had thought it idle. But saves of 40 KB a worker took 2 to 10 s, and that was what made jobs copy as well.
+A worker's save is about four objects. The store took at most 205 workers' saves in 2 s, and 440 in 10 s, where the full run needs 570 a second.
+More hosts would not help: Garage keeps the rows of all a bucket's objects on three nodes, and [each write waits for a sync on every node](store-growth.md).
+That is reasoning from the design, and no trial of 24 nodes. So the full run uses SeaweedFS as its bucket again, with one copy and no sync. Packing a machine's workers into one object would cut the count sixteenfold, and is not built.
+
+**The replay would have made starts slow.** Packing a Python job takes 1.4 s, and it packed four at once. At 400 jobs in a minute, the last would have waited 30 s or more for their turn. It now packs eight at once.

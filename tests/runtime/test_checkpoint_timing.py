@@ -114,3 +114,15 @@ def test_a_shrink_whose_capture_takes_25_s_ends_within_35_s(monkeypatch):
     stage.resize(2)
     has_shrunk = stage.run(35, until=lambda: stage.report.settled == stage.assignment.number)
     assert has_shrunk and not stage.notes("hold_refused")
+
+
+@pytest.mark.parametrize(("capture_s", "gap_s"), [(0.05, 10), (0.7, 50), (5.0, 100)])
+def test_checkpoints_are_spaced_by_the_time_for_which_the_job_stands_still(monkeypatch, capture_s, gap_s):
+    """One slow capture, or two, may be chance."""
+    examine = ModelRanks._examine
+    monkeypatch.setattr(ModelRanks, "_examine", lambda one, order: one.shell.after(capture_s, examine, one, order))
+    stage = six_ranks("python", iterations=100_000)
+    assert stage.run(600, until=lambda: len(stage.notes("hold")) == 5)
+    gaps = np.diff([hold["t"] for hold in stage.notes("hold")])
+    assert gaps[:2].max() < 12 + capture_s
+    assert gaps[-1] == pytest.approx(gap_s, rel=0.1, abs=capture_s + 1)

@@ -27,6 +27,7 @@ MOST_CODED_SHARE = 0.03  # the same for coded copies
 # A tight job stands still whenever any one of its cores is copying, so it loses more than that. Its copies are as far
 # apart as keeps what it is measured to lose within this share of its time, up to this many times `LOST_WORK_S`.
 TIGHT_SHARE, MOST_TIGHT_GAPS = 0.014, 4
+MOST_GAPS = 10  # of the least. Any job keeps its standstills to that share too, with gaps up to this long
 NETWORK_SHARE = 1 / 3  # of the time, for which copies may be on their way
 LARGE_STATE_BYTES = 64 << 20  # for each worker at the fixed size. Saving this much that often would cost too much
 COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
@@ -73,6 +74,29 @@ class Delays:
 
 
 @dataclass
+class Standstills:
+    """Measures for how long any job stands still for each save or copy. See journal/separate-hosts.md.
+
+    That is far more than a worker's processor time where many workers have one core, or where links are slow.
+    """
+
+    _met_hold: bool = False  # the round under way has
+    _lost_s: tuple[float, ...] = (0.0,)  # to each of the last three. The least counts
+
+    @property
+    def affordable_gap_s(self) -> float:
+        return min(self._lost_s) / TIGHT_SHARE
+
+    def begin(self) -> None:
+        self._met_hold = True
+
+    def end_round(self, extra_s: float) -> None:
+        """`extra_s` is the round's overhead beyond the usual."""
+        if self._met_hold:
+            self._lost_s, self._met_hold = (*self._lost_s[-2:], extra_s), False
+
+
+@dataclass
 class Copies:
     """The schedule of one attempt's copies, and the newest that it has offered. `Checkpointer` collects their parts."""
 
@@ -80,6 +104,7 @@ class Copies:
     plan: CopyPlan = field(default_factory=CopyPlan)
     offered: CopyRef | None = None  # the newest that any report has named
     delays: Delays = field(default_factory=Delays)
+    standstills: Standstills = field(default_factory=Standstills)
     is_store_slow: bool = False
     began_at: float = -math.inf
     _offer_began_at: float = -math.inf
@@ -136,6 +161,11 @@ class Copies:
         return self.plan.every_s / self.speed
 
     @property
+    def standstill_gap_s(self) -> float:
+        """The least gap between saves, and between copies, at which the job can afford to stand still for them."""
+        return min(self.standstills.affordable_gap_s / min(self.speed, _MOST_SPEEDUP), MOST_GAPS * self.least_gap_s)
+
+    @property
     def gap_s(self) -> float:
         longest_s = LOST_WORK_S / self.speed - self.took_s
         best_s = best_gap_s(self.cpu_s, self.plan.between_failures_s) if self.cpu_s else longest_s
@@ -143,7 +173,8 @@ class Copies:
         share, tight_share = (MOST_CODED_SHARE, MOST_CODED_SHARE) if is_coded else (MOST_SHARE, TIGHT_SHARE)
         tight_s = min(self.delays.lost_s / tight_share, MOST_TIGHT_GAPS * LOST_WORK_S)
         affordable_s = max(self.cpu_s / share, tight_s) / speedup
-        return max(min(best_s, longest_s), self.least_gap_s, affordable_s, self.took_s / NETWORK_SHARE)
+        affordable_s = max(affordable_s, self.standstill_gap_s, self.took_s / NETWORK_SHARE)
+        return max(min(best_s, longest_s), self.least_gap_s, affordable_s)
 
     @property
     def due_at(self) -> float:
@@ -187,6 +218,7 @@ class Copies:
         plan, recorded, self.began_at = self.plan, self.plan.recorded, now
         stamp, self._lasted = recorded.stamp if recorded else None, plan.lasting
         self.delays.begin_copy()
+        self.standstills.begin()
         sound = sorted(plan.lasting.intersection(machines.values()).difference(self._shunned))
         if plan.width != "own":  # the present holders come first, since they have the pages that have not changed
             holders, others = recorded.holders if recorded else (), plan.lasting.difference(sound, self._shunned)
