@@ -68,11 +68,13 @@ class Observations(Struct):
 
 
 @contextlib.contextmanager
-def stand_in_cluster(folder: Path, cap: int, speed: float) -> Iterator[tuple[Cluster, Callable[..., Observations]]]:
+def stand_in_cluster(
+    folder: Path, cap: int, speed: float, slots: int = SLOTS
+) -> Iterator[tuple[Cluster, Callable[..., Observations]]]:
     """A replicated cluster whose machines are stand-ins, and the `fetch` of their host."""
     with (
-        machineless_cluster(folder, cap, speed, SLOTS) as (cluster, cloud, controllers),
-        child_process(run_host, cloud, controllers, SLOTS, 2 * cap) as fetch_observed,
+        machineless_cluster(folder, cap, speed, slots) as (cluster, cloud, controllers),
+        child_process(run_host, cloud, controllers, slots, 2 * cap) as fetch_observed,
     ):
         yield cluster, fetch_observed
 

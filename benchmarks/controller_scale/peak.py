@@ -52,7 +52,8 @@ class Peak:
         self.phases: dict[str, Figures] = {}
         self.broken: list[str] = []
         self._cluster, self._client, self._observed, self._share = cluster, cluster.client(), observed, share
-        self._count, self._machines = jobs, jobs * MOST // SLOTS
+        self._count, self._machines = jobs, jobs * MOST // cluster.config.cloud.slots_per_machine
+        self._slots = self._machines * cluster.config.cloud.slots_per_machine
 
     def run(self, kill: bool) -> None:
         self._start()
@@ -95,7 +96,7 @@ class Peak:
         self._observed({"cores": LIGHT_CORES, "calibrating": True} if self._share else None)
         ask_cloud(self._cluster, lambda cloud: cloud.set_terms(m.Terms((0.0, 10.0), room, 0)))
         client.set_pool(spare_machines=self._machines)
-        until("the machines", lambda: client.fleet().slots == self._machines * SLOTS)
+        until("the machines", lambda: client.fleet().slots == self._slots)
         with ThreadPoolExecutor(16) as threads:
             self._jobs = list(threads.map(submit, range(self._count)))
         until("the jobs", lambda: all(job.workers == limits.workers and job.saved for job in client.fleet().jobs))
@@ -112,7 +113,7 @@ class Peak:
             figures["granted_s"] = percentiles([at - asked_at for at in self._observed().resized_at.values()], unit=1.0)
 
     def _await_peak(self) -> None:
-        until("the peak", lambda: self._metrics()["ebbtide_slots_used"] >= 0.75 * self._machines * SLOTS)
+        until("the peak", lambda: self._metrics()["ebbtide_slots_used"] >= 0.75 * self._slots)
 
     def _kill_leader_and_machines(self) -> None:
         client, leader = self._client, self._cluster.leader()
@@ -167,8 +168,8 @@ class Peak:
             self.broken.append(f"the controller met errors in the phase {name}")
 
 
-def run(folder: Path, jobs: int, share: bool, kill: bool = True) -> Figures:
-    with stand_in_cluster(folder, jobs * MOST // SLOTS, 1.0) as (cluster, observed):
+def run(folder: Path, jobs: int, share: bool, kill: bool = True, slots: int = SLOTS) -> Figures:
+    with stand_in_cluster(folder, jobs * MOST // slots, 1.0, slots) as (cluster, observed):
         peak = Peak(cluster, observed, jobs, share)
         peak.run(kill)
         with ThreadPoolExecutor(16) as threads:

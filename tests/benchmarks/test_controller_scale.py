@@ -18,7 +18,8 @@ def test_a_stampede_outlasts_its_controller(tmp_path: Path) -> None:
 
 @pytest.mark.heavy
 def test_sharing_jobs_roll_back_once_when_the_leader_and_machines_die_together(tmp_path: Path) -> None:
-    figures = peak.run(tmp_path, jobs=12, share=True)
+    """A spread job takes a third of a machine at most, so on machines of this size it needs more than ten."""
+    figures = peak.run(tmp_path, jobs=12, share=True, slots=32)
     assert figures["broken"] == []
     assert figures["share"]["workers"] == 12 * 120 and figures["share"]["machines_a_job"] > 10
     assert figures["recovery"]["rollbacks"] == figures["recovery"]["jobs_hit"] > 2
