@@ -26,5 +26,5 @@ one case of `test_main_job.py` had 21 runnable processes on average, where most 
 
 So nine tests are marked `heavy`, and `make test-heavy` runs them first, a quarter as many at once. The cases of one file stay in a row.
 
-**Wrong guess.** That the peak's 217 s of 300 were the danger. It takes 214 to 236 s under any load, since it mostly waits by the clock. Its danger was a bound on a figure that nothing forced,
+**Wrong guess.** That the peak's 217 s of 300 were the danger. It took 214 to 247 s even on crowded cores, since it mostly waits by the clock. Its danger was a bound on a figure that nothing forced,
 and that showed only when the figure was printed for many runs. A run that passes says nothing of its margin.

@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 from pathlib import Path
 
@@ -139,6 +140,7 @@ def test_jobs_that_lend_are_billed_less_than_tight_ones(tmp_path):
         assert (bill["ebbtide"] < bill["packed"]) == (name == "lends"), (name, bill)
 
 
+@pytest.mark.long
 def test_a_week_of_sacct_is_forecast_on_a_stated_assumption(tmp_path):
     lines = ["JobID|JobName|AllocCPUS|Start|End", "1|waits|4|None|Unknown"]
     for job in range(2, 338):  # six run at once
@@ -146,7 +148,8 @@ def test_a_week_of_sacct_is_forecast_on_a_stated_assumption(tmp_path):
         times = f"{start.isoformat()}|{(start + timedelta(hours=3)).isoformat()}"
         lines += [f"{job}|solver|10|{times}", f"{job}.batch|batch|10|{times}"]
     (tmp_path / "week").write_text("\r\n".join(lines) + "\r\n\r\n", encoding="utf-8-sig")
-    found, waiting = forecast(tmp_path, "week"), forecast(tmp_path, "week", "--busy", "0.5")
+    with ThreadPoolExecutor() as threads:  # each takes about a minute of a core
+        found, waiting = threads.map(lambda more: forecast(tmp_path, "week", *more), [(), ("--busy", "0.5")])
     bill = found["machine_minutes"]
     assert len(found["jobs"]) == 336 and "100% of its time" in found["notes"][0] and "1 job left" in found["notes"][1]
     assert (bill["packed"], bill["whole_machines"]) == (336 * 10 * 180 / 16, 336 * 181)
