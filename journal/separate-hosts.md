@@ -164,8 +164,8 @@ Ebbtide took 5.9 s until the first iteration there, or 7.6 s under a profiler. T
 The least of the last three counts, so a job's first three saves come as before. The share is a tight job's 1.4%, and the gap at most 100 s. A crash loses more than 30 s of work only if each hold costs over 0.4 s.
 
 **Garage cannot take the full run.** Its hosts were under a fifth busy, so we had thought it idle. But saves of 40 KB a worker took 2 to 10 s, and that was what made jobs copy as well.
-A worker's save is about four objects. The store took at most 205 workers' saves in 2 s, and 440 in 10 s, where the full run needs 570 a second.
-More hosts would not help: Garage keeps the rows of all a bucket's objects on three nodes, and [each write waits for a sync on every node](store-growth.md).
+A worker's save is at least four objects. The store took at most 205 workers' saves in 2 s, and 440 in 10 s, where the full run needs 570 a second.
+More hosts would not help: Garage keeps the rows of all a bucket's objects on three nodes, and [each write waits for a sync on every node](bugs/garage-takes-few-objects.md).
 That is reasoning from the design, and no trial of 24 nodes. So the full run uses SeaweedFS as its bucket again, with one copy and no sync. Packing a machine's workers into one object would cut the count sixteenfold, and is not built.
 
 **The replay would have made starts slow.** Packing a Python job takes 1.4 s, and it packed four at once. At 400 jobs in a minute, the last would have waited 30 s or more for their turn. It now packs eight at once.

@@ -1,5 +1,6 @@
 """Faults of the stores that are still open."""
 
+import asyncio
 import os
 import sqlite3
 from contextlib import closing
@@ -13,6 +14,8 @@ from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.mapped_files import store_for_all_jobs
 from ebbtide.store.servers.garage import disk_state
+from ebbtide.store.servers.garage.flushing import Flushed, Flusher
+from ebbtide.store.servers.garage.layout import Layout, Version
 from tests.cluster.test_store_ports import plan_of
 from tests.conftest import copy_of
 from tests.known_issues.shown import Shown, expect
@@ -30,6 +33,22 @@ def test_a_silent_garage_node_delays_no_request(garage):  # noqa: F811
     for number in range(3):  # each node asks only one of the others at first
         others = [through(garage, other) for other in range(3) if other != number]
         expect(not writes_are_held_by(garage.server_pid(number), others, 8), f"a write waits for node {number}")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="each write has a round of syncs of its own")
+def test_writes_that_end_together_do_not_each_ask_every_garage_node_to_sync():
+    layout, asked = Layout([Version(1, [bytes([node]) for node in range(24)], b"")], []), []
+
+    async def flush_at(node):
+        asked.append(node)
+        return Flushed(1)
+
+    async def write_all():
+        flusher = Flusher(flush_at)
+        await asyncio.gather(*(flusher.flush(layout, f"key-{number}", None) for number in range(100)))
+
+    asyncio.run(write_all())
+    expect(len(asked) <= 3 * 100, f"100 writes asked for {len(asked)} syncs")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="only a reading shows that a stored pack is sound")
