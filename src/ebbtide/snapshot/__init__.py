@@ -14,7 +14,7 @@ A rank's files:
     stand_in                leads the user's paths to the job's copy; `withheld` and `missed_files` cover what it lacks
     fence                   stops a change to anything that the job does not own
     wall, wall_calls        what a rank may reach if its job is not an operator's
-    unchanged_files         lets a repeated `stat` pass without a stop
+    unchanged_files         lets a repeated `stat` pass without a stop; `appends` does so for a run of writes
     file_calls, file_events tell the job's directory of each change, before it happens
 
 Saving and restoring:

@@ -46,7 +46,7 @@ class Write(Struct, frozen=True):
     """The bytes from `start` to `end` of a regular file that exists are about to change.
 
     An open for writing has `start == end == 0`. A truncation runs to END. So does a shared map, which is told again
-    at each thaw, since a store into it makes no system call.
+    at each thaw, since a store into it makes no system call. So does a write that gets a lease; see `appends`.
     """
 
     path: str

@@ -215,6 +215,9 @@ class Task:
         self.at_next_call: Callable[[Registers], None] | None = None  # runs once, at that call's entry
         self.writes_to: procfs.Inode | None = None  # or seeks in, by its last stopped call, which may be under way
         self.check_write: Callable[[int], None] | None = None  # takes that call's result, if it has succeeded
+        self.leases: dict[int, procfs.Inode] = {}  # by slot; for this and the next two, see `appends`
+        self.gate_at = 0
+        self.shares_writes = False  # another task has come to a file that it had a lease on
         self.unfinished: Unfinished | None = None
         self.entered: tuple[tuple[int, ...], int] = (), 0  # the last call that the filter stopped, and when
         self._alarm: tuple[threading.Timer, float] | None = None

@@ -17,6 +17,7 @@ from typing import Any, TypeVar
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.snapshot import (
+    appends,
     calls,
     enclosure,
     file_calls,
@@ -248,6 +249,10 @@ class Tracer:
         tree, deliver = self.tree, 0
         task.writes_to = task.writes_to if task.at_return else None
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
+        if event == Event.EXEC:  # the memory that held them is gone
+            task.leases.clear()
+        elif task.shares_writes or not (event == Event.SECCOMP or (number == AT_SYSCALL and task.at_return)):
+            appends.withdraw(task)
         if event == Event.SECCOMP:
             calls.on_call(tree, task)
         elif number == AT_SYSCALL and task.at_return:

@@ -19,17 +19,17 @@ from ebbtide.snapshot.setup import JOB_FOLDER
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import STUB_MARK, Registers
 
-_ASKS, _NEEDS_NO_TRACER = 0x6562623F, 1  # the marks are the high half of the first argument
+ASKS, _NEEDS_NO_TRACER = 0x6562623F, 1  # the marks are the high half of the first argument
 _STATUS_BYTES, _CHANGED_AT = 120, 104  # as far as the end of `ctime`
 _SETTLED_NS = 10**9  # a file that has changed since could give way to another with the same inode and `ctime`
 
 
 def stops(tree: Tree) -> dict[str, When]:
     """Replaces the rule that `newfstatat` always stops."""
-    return {"newfstatat": [[Test(0, [STUB_MARK], negated=True, half=1)]]} if _allows(tree) else {}
+    return {"newfstatat": [[Test(0, [STUB_MARK], negated=True, half=1)]]} if allows_marks(tree) else {}
 
 
-def _allows(tree: Tree) -> bool:
+def allows_marks(tree: Tree) -> bool:
     """Without namespaces every path is rewritten, and an isolated rank must not look past the tracer."""
     return not (tree.plain or tree.setup.wall)
 
@@ -37,7 +37,7 @@ def _allows(tree: Tree) -> bool:
 def on_call(tree: Tree, task: Task, arguments: tuple[int, ...], path: NamedPath) -> None:
     """At a `newfstatat`, once all that may correct its answer is in `task.at_return`."""
     is_own = not (path.links or path.is_redirected) and tree.view.mount_of(path.host) == JOB_FOLDER
-    if not (arguments[0] >> 32 == _ASKS and is_own and _allows(tree)):
+    if not (arguments[0] >> 32 == ASKS and is_own and allows_marks(tree)):
         return
     kernels = b""
 

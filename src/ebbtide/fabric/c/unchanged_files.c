@@ -1,26 +1,8 @@
 /* Lets a repeated `stat` of an unchanged file pass the tracer. See snapshot/unchanged_files.py, which is the other half.
- * The answer is always the kernel's present one. Only the tracer's word that it needs no correction is remembered.
- * A `write` to /dev/null changes no file either, and is not made at all. */
-#include <dlfcn.h>
-#include <errno.h>
-#include <fcntl.h>
-#include <stdbool.h>
-#include <stdint.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <sys/sysmacros.h>
-#include <unistd.h>
+ * The answer is always the kernel's present one. Only the tracer's word that it needs no correction is remembered. */
+#include "marked_calls.h"
 
-/* The kernel reads only the low half of a descriptor's register, so the high half is free for these. */
-enum { PASSES = 0x65626274, ASKS = 0x6562623f };
 enum { NEEDS_NO_TRACER = 1, NAMES = 2048, NEWEST_LAYOUT = 1 };
-enum { FILE_KIND = 0170000, CHARACTER_DEVICE = 0020000, LONGEST_WRITE = 1 << 30 };
-
-struct status { /* `struct stat` */
-    uint64_t device, inode, links;
-    uint32_t mode, owners[3];
-    uint64_t special_device, others[7], changed_s, changed_ns, spare[3];
-};
 
 /* Each word stands alone, so threads and signal handlers need no lock. */
 static volatile struct { uint64_t name, file; } seen[NAMES];
@@ -54,37 +36,6 @@ static int stat_again(const char* path, struct status* status, long flags) {
     return result < 0 ? -1 : 0;
 }
 
-/* What the name would mean without this file, unless that is the C library's own. A profiler must see every call. */
-static void* another_wrapper(const char* name) {
-    Dl_info found;
-    void* next = dlsym(RTLD_NEXT, name);
-    dlerror();
-    return next && dladdr(next, &found) && !strstr(found.dli_fname, "libc.so") ? next : NULL;
-}
-
-/* Whether the descriptor is /dev/null, and open only to write. None of these calls stops, as `fcntl` would. */
-static bool discards(int descriptor) {
-    struct status status;
-    int error = errno;
-    bool is_null = !syscall(SYS_lseek, descriptor, 0L, SEEK_CUR) && /* which spares most files the next call */
-                   !syscall(SYS_newfstatat, (uint64_t)PASSES << 32 | descriptor, "", &status, AT_EMPTY_PATH) &&
-                   (status.mode & FILE_KIND) == CHARACTER_DEVICE && status.special_device == makedev(1, 3) &&
-                   read(descriptor, &status, 0) && errno == EBADF;
-    errno = error;
-    return is_null;
-}
-
-#define WRAP(type, name, PARAMETERS, ARGUMENTS, answer)                                       \
-    static type (*name##_wrapper) PARAMETERS;                                                 \
-    static bool name##_is_known;                                                              \
-    __attribute__((constructor)) static void know_##name(void) {                              \
-        name##_wrapper = another_wrapper(#name), name##_is_known = true;                      \
-    }                                                                                         \
-    __attribute__((visibility("default"))) type our_##name PARAMETERS __asm__(#name);         \
-    type our_##name PARAMETERS {                                                              \
-        if (!name##_is_known) know_##name(); /* another library's constructor has come first */ \
-        return name##_wrapper ? name##_wrapper ARGUMENTS : (answer);                          \
-    }
 #define STAT(flags) (path ? stat_again(path, status, flags) : marked_stat(0, path, status, flags))
 #define PLAIN(name, flags) WRAP(int, name, (const char* path, struct status* status), (path, status), STAT(flags))
 /* Programs that were built for a glibc before 2.33 call these. */
@@ -94,8 +45,3 @@ static bool discards(int descriptor) {
 
 PLAIN(stat, 0) PLAIN(stat64, 0) PLAIN(lstat, AT_SYMLINK_NOFOLLOW) PLAIN(lstat64, AT_SYMLINK_NOFOLLOW)
 VERSIONED(__xstat, 0) VERSIONED(__xstat64, 0) VERSIONED(__lxstat, AT_SYMLINK_NOFOLLOW) VERSIONED(__lxstat64, AT_SYMLINK_NOFOLLOW)
-
-/* All of OpenFOAM's ranks but the first print their log to /dev/null, and flush each line. */
-ssize_t __write(int descriptor, const void* bytes, size_t size);
-WRAP(ssize_t, write, (int descriptor, const void* bytes, size_t size), (descriptor, bytes, size),
-     size <= LONGEST_WRITE && discards(descriptor) ? (ssize_t)size : __write(descriptor, bytes, size))
