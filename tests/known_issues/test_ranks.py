@@ -94,5 +94,5 @@ if not os.fork():
 os.wait()
 """
     async with Run(sys.executable, "-c", code) as rank:
-        await rank.finish()
-        expect(rank.rank.outside_kill is None, "it passes for a kill from outside")
+        status = (await rank.rank.ended).status
+        expect(rank.rank.outside_kill is None and status == 0, "it passes for a kill from outside")

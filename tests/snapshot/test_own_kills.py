@@ -50,8 +50,17 @@ async def test_neither_a_limit_nor_an_earlier_signal_to_the_group_excuses_a_kill
         await run.until_printed()
         (sleeper,) = (pid for pid in run.rank.pids() if run.rank.inner_id(pid) == int(run.output.split()[0]))
         os.kill(sleeper, number)
-        await run.finish()
+        assert (await run.rank.ended).status == -signal.SIGKILL
         assert run.rank.outside_kill == -number
+
+
+async def test_the_rest_of_a_rank_does_not_go_on_without_a_helper_that_a_stranger_has_ended(mode):
+    script = "sh -c 'echo $$ ready >&2; exec sleep 600' | { read line; echo cut short > result; }"
+    async with Run("/bin/sh", "-c", script, mode=mode) as run:
+        await run.until_printed()
+        signal_the_helper(run)
+        await run.rank.gone
+        assert run.rank.outside_kill == -signal.SIGTERM and not os.listdir(run.setup.job_folder)
 
 
 PENDING = """
@@ -117,7 +126,8 @@ async def test_a_kill_of_a_helper_that_the_tracer_has_yet_to_meet_is_from_outsid
     async with Run(sys.executable, "-c", PRELUDE + code + "os.fork() and os.wait()", mode=mode) as run:
         await run.until_printed()
         monkeypatch.setattr(Tracer, "_adopt", adopt)
-        await run.finish()
+        (run.folder / "gate").touch()
+        assert (await run.rank.ended).status == -signal.SIGKILL
         assert run.rank.outside_kill == -signal.SIGKILL
 
 

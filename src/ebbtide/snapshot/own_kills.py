@@ -2,8 +2,9 @@
 
 A stranger's signal costs a rollback, whichever of the rank's processes it reaches, unless that process ignores it. The
 process is killed before it can act on the signal: a solver would stop early with status 0, or a save would hold the
-flag that its handler has set. If it is in doubt who has ended the rank's first process or its MPI process, that counts
-as a kill from outside too.
+flag that its handler has set. The rank's other processes are killed with it, or the rest of a pipeline would go on with
+half its input. If it is in doubt who has ended the rank's first process or its MPI process, that counts as a kill from
+outside too.
 """
 
 import os
@@ -46,10 +47,10 @@ def lacks_a_sender(info: bytes) -> bool:
 
 
 class OwnKills:
-    def __init__(self, has_namespace: bool) -> None:
+    def __init__(self, has_namespace: bool, kill_rank: Callable[[], None]) -> None:
         self.outside_kill: int | None = None  # minus the first signal that a stranger has sent
         self.has_signalfd = False  # which shows by `poll` that a signal is pending, with no call that takes it
-        self._has_namespace = has_namespace
+        self._has_namespace, self._kill_rank = has_namespace, kill_rank
         self._has_doubtful_end = False  # a process has died of one of `_KILLS` that no call of the rank's has sent it
         self._aimed: dict[int, set[_Aim]] = {}  # by process, every signal that the rank has sent it
         self._from_worker: set[_Aim] = set()
@@ -171,7 +172,7 @@ class OwnKills:
 
     def on_end(self, pid: int, status: int, is_rank_ending: bool) -> None:
         if status == -signal.SIGKILL and not (is_rank_ending or self._is_expected(pid, signal.SIGKILL)):
-            self.outside_kill = self.outside_kill or status  # which arrives with no stop, and so with no sender
+            self._on_outside_kill(signal.SIGKILL)  # which arrives with no stop, and so with no sender
         self._has_doubtful_end |= -status in _KILLS and not self._is_aimed(pid, -status)
         self._aimed.pop(pid, None)
         self._death_signals.pop(pid, None)
@@ -181,7 +182,7 @@ class OwnKills:
     def on_stillbirth(self, parent: int) -> bool:
         """A new process has died before it ran. Returns whether from outside: an own kill would end its parent too."""
         if is_foreign := not self._is_expected(parent, signal.SIGKILL):
-            self.outside_kill = self.outside_kill or -signal.SIGKILL
+            self._on_outside_kill(signal.SIGKILL)
         return is_foreign
 
     def _is_aimed(self, pid: int, number: int) -> bool:
@@ -217,5 +218,10 @@ class OwnKills:
             self._judge(task.pid, *_INFO.unpack_from(info))
 
     def _kill(self, pid: int, number: int) -> None:
-        self.outside_kill = self.outside_kill or -number
+        self._on_outside_kill(number)
         os.kill(pid, signal.SIGKILL)
+
+    def _on_outside_kill(self, number: int) -> None:
+        """The tracer serves no call after this, so no file is changed."""
+        self.outside_kill = self.outside_kill or -number
+        self._kill_rank()
