@@ -84,7 +84,7 @@ OpenFOAM's first run probably includes a rebuild of the message library.
 
 **CloverLeaf's loss is all in writing.** GNU Fortran writes formatted files in pieces of 8 KiB, and each stops twice. A run of 100 steps took 46.0 s against 35.5, with 34 s of processor time in the tracers.
 With `GFORTRAN_FORMATTED_BUFFER_SIZE=262144` it took **36.6**, with 3 s. That is not the default, since a log that is never flushed would lag by 256 KiB, and lose as much when its job is cancelled.
-The cure would be to let a file's later appends pass, as a repeated `stat` does. It needs a way to withdraw that at a boundary, and was not built.
+The cure would be to let a file's later appends pass, as a repeated `stat` does. That was [built later](appends-without-a-stop.md), and showed the pieces to be 4 KiB.
 
 OpenFOAM's loss is real. In a step of 55 ms, rank 0's nine file calls take 4.8 ms in its tracer, of which three fifths are the interpreter. By the next table, its 522 sums take 1.8 ms more than under `mpirun`.
 
