@@ -167,7 +167,7 @@ def test_a_copy_on_any_number_of_machines_is_as_safe_in_a_wave_as_pairs_at_their
 
 
 @pytest.mark.parametrize(
-    ("lost_s", "is_tight", "gap_s"),
+    ("lost_s", "is_in_lockstep", "gap_s"),
     [
         ((0.3, 0.3, 0.3), True, 25),
         ((0.7, 0.7, 0.7), True, 50),
@@ -176,11 +176,11 @@ def test_a_copy_on_any_number_of_machines_is_as_safe_in_a_wave_as_pairs_at_their
         ((9.0, 9.0, 9.0), True, 100),
     ],
 )
-def test_a_tight_jobs_copies_are_spaced_by_the_time_that_it_has_lost_to_them(lost_s, is_tight, gap_s):
+def test_a_tight_jobs_copies_are_spaced_by_the_time_that_it_has_lost_to_them(lost_s, is_in_lockstep, gap_s):
     schedule = Copies(plan=CopyPlan(between_failures_s=86400))
     for seconds in lost_s:
-        schedule.delays.end_round(1.0, 0.5, is_tight, is_copying=False)
+        schedule.standstills.end_round(5.0, goes_on=False)  # no copy is to blame
         schedule.begin(0.0, {1: "a"}, keeps=True, is_saved=False, with_mapped=False)
-        schedule.delays.end_round(1.0 + seconds / 2, 0.5, is_tight, is_copying=True)  # a step takes longer
-        schedule.delays.end_round(seconds, seconds / 4, is_tight, is_copying=False)  # a program's round does less
+        schedule.standstills.end_round(seconds / 4, goes_on=is_in_lockstep)  # the capture
+        schedule.standstills.end_round(seconds * 3 / 4, goes_on=False)  # while it is sent
     assert schedule.gap_s == pytest.approx(gap_s)

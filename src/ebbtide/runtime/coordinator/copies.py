@@ -24,10 +24,9 @@ from ebbtide.store.manifest import KeptRank
 LOST_WORK_S = 25.0  # the most that a crash should lose, besides the wait for a boundary
 MOST_SHARE = 0.02  # of a worker's core. Copies that would take more are further apart, and a crash then loses more
 MOST_CODED_SHARE = 0.03  # the same for coded copies
-# A tight job stands still whenever any one of its cores is copying, so it loses more than that. Its copies are as far
-# apart as keeps what it is measured to lose within this share of its time, up to this many times `LOST_WORK_S`.
-TIGHT_SHARE, MOST_TIGHT_GAPS = 0.014, 4
-MOST_GAPS = 10  # of the least. Any job keeps its standstills to that share too, with gaps up to this long
+# A job's saves and copies are as far apart as keeps its measured standstills within this share of its time, up to so
+# many times the least gap.
+STANDSTILL_SHARE, MOST_GAPS = 0.014, 10
 NETWORK_SHARE = 1 / 3  # of the time, for which copies may be on their way
 LARGE_STATE_BYTES = 64 << 20  # for each worker at the fixed size. Saving this much that often would cost too much
 COVERED_GAPS = 2.5  # a save is put off while the recorded copy is no older than this many of the gaps between copies
@@ -39,7 +38,6 @@ WAVES_PARITY_SHARE = 1 / 2  # once such waves do come. It takes the room of whol
 SHUNNED_COPIES = 8  # a keeper that has refused a shard is left out of so many coded copies
 _MOST_SPEEDUP = 5  # by which a cluster that is sped up raises `MOST_SHARE`
 _MOST_DOUBLINGS = 3
-_SMOOTHING = 0.2
 
 
 def best_gap_s(cost_s: float, between_failures_s: float) -> float:
@@ -48,52 +46,29 @@ def best_gap_s(cost_s: float, between_failures_s: float) -> float:
 
 
 @dataclass
-class Delays:
-    """Measures the time that a tight job loses to each copy, by the share of its time in which it usually computes."""
+class Standstills:
+    """Measures the time that a job loses to each save or copy. See journal/bill-on-separate-machines.md.
 
-    _computing: float = 0.0  # that share
-    _met_copy: bool = False  # the round under way has
-    _losing_s: float = 0.0
+    That is far more than a worker's processor time where many workers have one core, or where links are slow. A job in
+    lockstep also stands still whenever any one of its cores is sending the copy.
+    """
+
+    _losing_s: float | None = None  # to the one that is under way
     _lost_s: tuple[float, ...] = (0.0,)  # to each of the last three. The least counts, as with a copy's other costs
 
     @property
-    def lost_s(self) -> float:
-        return min(self._lost_s)
-
-    def begin_copy(self) -> None:
-        self._met_copy = True
-
-    def end_round(self, wall_s: float, computed_s: float, is_tight: bool, is_copying: bool) -> None:
-        """`computed_s` is the busiest worker's."""
-        if not self._met_copy:
-            self._computing += (computed_s / wall_s - self._computing) * (_SMOOTHING if self._computing else 1.0)
-            return
-        self._losing_s += wall_s - computed_s / self._computing if is_tight and self._computing else 0.0
-        if not is_copying:
-            self._lost_s, self._losing_s, self._met_copy = (*self._lost_s[-2:], self._losing_s), 0.0, False
-
-
-@dataclass
-class Standstills:
-    """Measures for how long any job stands still for each save or copy. See journal/separate-hosts.md.
-
-    That is far more than a worker's processor time where many workers have one core, or where links are slow.
-    """
-
-    _met_hold: bool = False  # the round under way has
-    _lost_s: tuple[float, ...] = (0.0,)  # to each of the last three. The least counts
-
-    @property
     def affordable_gap_s(self) -> float:
-        return min(self._lost_s) / TIGHT_SHARE
+        return min(self._lost_s) / STANDSTILL_SHARE
 
     def begin(self) -> None:
-        self._met_hold = True
+        self._losing_s = self._losing_s or 0.0
 
-    def end_round(self, extra_s: float) -> None:
-        """`extra_s` is the round's overhead beyond the usual."""
-        if self._met_hold:
-            self._lost_s, self._met_hold = (*self._lost_s[-2:], extra_s), False
+    def end_round(self, extra_s: float, goes_on: bool) -> None:
+        """`extra_s` is the round's overhead beyond the usual. With `goes_on`, the next round's counts too."""
+        if self._losing_s is not None:
+            self._losing_s += extra_s
+            if not goes_on:
+                self._lost_s, self._losing_s = (*self._lost_s[-2:], self._losing_s), None
 
 
 @dataclass
@@ -103,7 +78,6 @@ class Copies:
     speed: float = 1.0
     plan: CopyPlan = field(default_factory=CopyPlan)
     offered: CopyRef | None = None  # the newest that any report has named
-    delays: Delays = field(default_factory=Delays)
     standstills: Standstills = field(default_factory=Standstills)
     is_store_slow: bool = False
     began_at: float = -math.inf
@@ -169,11 +143,9 @@ class Copies:
     def gap_s(self) -> float:
         longest_s = LOST_WORK_S / self.speed - self.took_s
         best_s = best_gap_s(self.cpu_s, self.plan.between_failures_s) if self.cpu_s else longest_s
-        is_coded, speedup = self.offered and self.offered.spares > 1, min(self.speed, _MOST_SPEEDUP)
-        share, tight_share = (MOST_CODED_SHARE, MOST_CODED_SHARE) if is_coded else (MOST_SHARE, TIGHT_SHARE)
-        tight_s = min(self.delays.lost_s / tight_share, MOST_TIGHT_GAPS * LOST_WORK_S)
-        affordable_s = max(self.cpu_s / share, tight_s) / speedup
-        affordable_s = max(affordable_s, self.standstill_gap_s, self.took_s / NETWORK_SHARE)
+        share = MOST_CODED_SHARE if self.offered and self.offered.spares > 1 else MOST_SHARE
+        cheap_s = self.cpu_s / share / min(self.speed, _MOST_SPEEDUP)
+        affordable_s = max(cheap_s, self.standstill_gap_s, self.took_s / NETWORK_SHARE)
         return max(min(best_s, longest_s), self.least_gap_s, affordable_s)
 
     @property
@@ -217,7 +189,6 @@ class Copies:
         """Returns what to tell each worker, given its machine. With no keepers, the step only leads to a save."""
         plan, recorded, self.began_at = self.plan, self.plan.recorded, now
         stamp, self._lasted = recorded.stamp if recorded else None, plan.lasting
-        self.delays.begin_copy()
         self.standstills.begin()
         sound = sorted(plan.lasting.intersection(machines.values()).difference(self._shunned))
         if plan.width != "own":  # the present holders come first, since they have the pages that have not changed
