@@ -11,6 +11,7 @@ and run by a clock that is eight times too fast. The fleet's twelve jobs need 96
 | The three tight jobs, one on each machine, in four modes | the same VMs, for ten minutes more | They lost 7 to 11% on whole cores. Is that the saves, or polling that leaves no core for other processes? One host has no network to pay for. |
 | The whole fleet, for 30 minutes | 12 VMs of 8 cores, and three small ones | Reserves last for the first eight minutes, so the short fleet never showed a settled pool. Is the simulator right that slack is now evened out, and the nine bill 0.84? Is any job late once its slack is really spent? |
 | The three tight jobs and one lender, between two runs of `mpiexec` | 4 VMs of 8 cores, and three small ones | Two tight jobs were late, at 1.25. Which processes keep their ranks from their cores, and for how long? Did moving the keepers and spacing the copies help? One host has no tunnels, and its own load hides a loss of 5%. |
+| The whole fleet again | as before | With ranks that stay awake and copies that are spaced, is any tight job late over 30 minutes, and what is the bill? |
 
 The VMs have AMD EPYC processors, and a round trip of 2 to 3 ms through tunnels that use their own cores. Stores were replicated, and all else was default. Lenders have 24 blocks and the three tight jobs 8.
 
