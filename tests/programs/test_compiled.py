@@ -48,6 +48,15 @@ def test_a_systems_library_is_named_but_not_those_that_it_brings(tmp_path, caplo
     assert "libgfortran" in remark and remark.count(".so") == 1
 
 
+def test_a_solvers_many_libraries_are_counted_and_not_listed(tmp_path, caplog):
+    (case := tmp_path / "case").mkdir()
+    for number in range(5):
+        compile_in(tmp_path, "", "-shared", "-o", f"libpart{number}.so")
+    compile_in(case, "int main() {}", "-L..", "-Wl,--no-as-needed", *(f"-lpart{number}" for number in range(5)))
+    plan_program(["./a.out"], str(case), environment={"LD_LIBRARY_PATH": str(tmp_path)})
+    assert caplog.messages == [f"a.out needs libraries that every machine must have: 5 below {tmp_path}"]
+
+
 def test_libraries_that_machines_may_lack_are_named(tmp_path, caplog):
     (case := tmp_path / "case").mkdir()
     for name in "case/libnear.so", "libfar.so", "libgone.so":

@@ -15,6 +15,9 @@ from subprocess import DEVNULL, PIPE
 import pytest
 
 from ebbtide.base.folders import remove_tree
+from ebbtide.cli.attach import see_through
+from ebbtide.cli.delivery import Delivery
+from ebbtide.cli.stop_signals import StopSignals
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
 from ebbtide.snapshot.stand_in import KEPT_FOLDER
@@ -349,6 +352,14 @@ def test_a_resume_while_the_output_is_being_read_does_not_change_the_files(start
     eventually(lambda: client.job(job).term > 1, PATIENCE_S)
     assert b"has been resumed" in process.communicate(timeout=PATIENCE_S)[1]
     assert (process.returncode, (case / "report").read_text()) == (3, "gave up\n")
+
+
+def test_a_failure_whose_files_a_resume_has_taken_away_is_not_the_programs_own(client, case, go, capfd):
+    job = client.run(["sh", "-c", f"[ -e {go} ] || exit 3"], 1, directory=case).id
+    failed = client.wait(job, PATIENCE_S)
+    go.touch(), client.resume(job)
+    assert see_through(client, failed, Delivery(failed, takes_up=False), False, StopSignals()) == os.EX_IOERR
+    assert "exited with 3 could not be brought back" in capfd.readouterr().err
 
 
 def test_a_program_is_not_sent_to_a_cluster_that_would_misplace_its_files(client, case, monkeypatch):

@@ -19,7 +19,7 @@ from ebbtide.cli.stop_signals import Signalled, StopSignals
 from ebbtide.client import Client, ClientError, RefusedError
 from ebbtide.protocol import api
 
-INCOMPLETE = os.EX_IOERR  # the program succeeded, but some of its output or files did not arrive
+INCOMPLETE = os.EX_IOERR  # the program has ended, but some of its output or files did not arrive
 LOOK_EVERY_S = 0.5  # at whether the output can still be written
 EXPLAIN_WAIT_S = 20.0  # a job that is still queued by then says why, and again each time that its wait has tripled
 
@@ -84,11 +84,13 @@ def see_through(
             return signals.die() if signals.first else UNKNOWN_END
         with holding_up_down(patient, job):
             # The files come first, since the job can be resumed while a slow reader holds the output up.
-            if not (failures := [] if delivery.has_files else syncer.finish()) and job.state == "completed":
+            failures = [] if delivery.has_files else syncer.finish(job.exit_status)
+            if not failures and job.state == "completed":
                 delivery.note_files()
                 syncer.forget()
             failures += relay.finish(job.state in api.ENDED)
     delivery.close()
+    is_incomplete = bool(failures)
     with suppress(ClientError):
         if job.how_to_resume and client.with_patience(0).job(job.id).term != job.term:
             failures.append(f"{job.id} has been resumed meanwhile, so some of its output or files may be from then")
@@ -99,9 +101,9 @@ def see_through(
         signals.die()
     if as_json:
         output.print_json(job)
-    if job.state == "completed":
-        return INCOMPLETE if failures else 0
-    return job.exit_status or (1 if job.state in api.ENDED else UNKNOWN_END)
+    if job.state == "completed" or job.exit_status:
+        return INCOMPLETE if is_incomplete else job.exit_status or 0
+    return 1 if job.state in api.ENDED else UNKNOWN_END
 
 
 def status_if_any(client: Client, job: str) -> api.JobStatus | None:

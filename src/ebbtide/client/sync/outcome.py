@@ -25,6 +25,7 @@ class Outcome:
     errors: dict[bytes, OSError | DamagedError] = field(default_factory=dict)
     losses: list[str] = field(default_factory=list)  # stored lists of files that are damaged
     missed: list[str] = field(default_factory=list)  # as `Client.missed_files` gives
+    exit_status: int | None = None  # if these are the files with which a program has ended
 
     def after(self, earlier: "Outcome") -> "Outcome":
         """With what an earlier try has done, whose checkpoint the job has deleted meanwhile."""
