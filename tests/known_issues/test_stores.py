@@ -7,6 +7,7 @@ from contextlib import closing
 
 import boto3
 import pytest
+from moto.s3.models import S3Backend
 
 from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, ConfigError, configure
@@ -25,7 +26,7 @@ from tests.store.test_garage_nodes import through
 from tests.store.test_garage_under_load import NEVER_S, garage, writes_are_held_by  # noqa: F401
 from tests.store.test_images import library
 from tests.store.test_mapped_files import bytes_read_by, erase, save
-from tests.store.test_marks import bucket, front, mock_s3  # noqa: F401
+from tests.store.test_marks import bucket, front, marked, mock_s3  # noqa: F401
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="a silent node is waited for until `rpc_timeout_s`")
@@ -49,6 +50,22 @@ def test_writes_that_end_together_do_not_each_ask_every_garage_node_to_sync():
 
     asyncio.run(write_all())
     expect(len(asked) <= 3 * 100, f"100 writes asked for {len(asked)} syncs")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="it is confirmed by a whole page of later keys")
+def test_an_empty_listing_reads_few_of_other_jobs_keys(bucket, monkeypatch):  # noqa: F811
+    blobs, listed, list_objects = marked(bucket), [], S3Backend.list_objects_v2
+    for number in range(30):
+        blobs.put(f"jobs/later/{number}", [b"x"])
+
+    def counting(*arguments, **options):
+        answer = list_objects(*arguments, **options)
+        listed.extend(answer[0])
+        return answer
+
+    monkeypatch.setattr(S3Backend, "list_objects_v2", counting)
+    assert blobs.keys("jobs/empty/probe/") == []
+    expect(len(listed) < 10, f"an empty listing read {len(listed)} keys")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="only a reading shows that a stored pack is sound")
