@@ -99,7 +99,7 @@ class SavedWorkClients(Clients):
                 self._read_program(status.id, expected)
         elif status.state in ("suspended", "cancelled"):
             self._read_stopped(status, plan, expected, draw)
-            if status.state == "cancelled" and draw.random() < 0.4 and not self._closing.is_set():
+            if status.state == "cancelled" and self._starts_another(0.4, draw):
                 self._start_from(status, plan, draw, delete=(delete := draw.random() < 0.5))
                 return not delete
         elif status.id not in self._cancelled and draw.random() < 0.02 and not self._closing.is_set():
@@ -119,13 +119,17 @@ class SavedWorkClients(Clients):
             self.tried["read a job whose variables had been restored"] += status.term > 1
         self._ended.add(job)
         may_extend = isinstance(plan, JobPlan) and "iterations" in plan.params
-        if may_extend and draw.random() < 0.3 and not self._closing.is_set():
+        if may_extend and self._starts_another(0.3, draw):
             longer = replace(plan, params={**plan.params, "iterations": plan.params["iterations"] + 20})
             self._start_from(status, longer, draw, delete=draw.random() < 0.5)
         elif draw.random() < 0.15:
             self._delete(job)
         if job not in self.deleted:
             self._kept[job] = time.monotonic()
+
+    def _starts_another(self, chance: float, draw: random.Random) -> bool:
+        """On busy cores few jobs end while the faults last, so the first that does is always taken."""
+        return (draw.random() < chance or not self.tried["started from a job"]) and not self._closing.is_set()
 
     def _read_program(self, job: str, expected: ProgramOutcome) -> None:
         found = self._retry(saved_by, self._client, job)
