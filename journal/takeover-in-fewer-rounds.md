@@ -105,3 +105,8 @@ All three are work on the leader's one core or behind it. None needs another des
 A review of the early answer found an older fault beneath it. The outbox kept one set for the groups of the commit under way and for those sealed since, and the commit's end cleared it.
 The end of a job that others wait for seals the outbox at any moment. So `status` could show that job as completed, or any other job's pending change, one commit early. The simulation has no job that waits for another, and could not see it.
 Sealing only within a step would have been a rule for every caller to keep. The outbox now counts a group as unrecorded from its first write until its own batch is committed, whatever is sealed.
+
+## Emptying machines after a wave
+
+Emptying 360 preempted machines once took 87 s, which looked like a slow controller. With a twelfth of the jobs, 33 machines took 75 s, while the leader used a quarter of a core.
+Their replacements came up after 33 to 76 s, and the machines were released after 41 to 75 s. The pool keeps no spares, so the limit is the last boot that it needs, of up to 90 s. We did not trace the larger run.
