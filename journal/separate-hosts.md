@@ -169,3 +169,6 @@ More hosts would not help: Garage keeps the rows of all a bucket's objects on th
 That is reasoning from the design, and no trial of 24 nodes. So the full run uses SeaweedFS as its bucket again, with one copy and no sync. Packing a machine's workers into one object would cut the count sixteenfold, and is not built.
 
 **The replay would have made starts slow.** Packing a Python job takes 1.4 s, and it packed four at once. At 400 jobs in a minute, the last would have waited 30 s or more for their turn. It now packs eight at once.
+
+**We found no cheap way to shorten a Python job's start.** Of about 440 ms of processor time for a worker and its rank, 290 are the rank's, mostly imports, and half of those are NumPy's. Dropping `importlib.metadata` from ranks and hashing the message library's sources once would save perhaps 35 ms, which is 0.2% of such a job.
+One template for a whole machine would save most of the 290. That is a change of design, which gains nothing where each worker has a core. Neither was made.
