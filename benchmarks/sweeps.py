@@ -15,6 +15,7 @@ from pathlib import Path
 from benchmarks.common import make_parser, until, warm_cluster
 
 CASES = 50
+BIN = Path(sys.executable).parent
 QUIET = {"stdin": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
 TINY_C = """#include <mpi.h>
 #include <stdio.h>
@@ -53,13 +54,12 @@ def main() -> None:
         fill(large, 100_000, 500)
         (tiny := Path(scratch, "tiny")).mkdir()
         (tiny / "sum.py").write_text(TINY_PYTHON)
-        subprocess.run(["mpicc.mpich", "-xc", "-o", tiny / "sum", "-"], input=TINY_C, text=True, check=True)
+        subprocess.run([BIN / "mpicc", "-xc", "-o", tiny / "sum", "-"], input=TINY_C, text=True, check=True)
         os.sync()  # or the first submission would wait for the disk to take these files
 
         def timed(what: str, folder: Path, *words: str, command: str = "ebbtide") -> bytes:
             began, variables = time.monotonic(), os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory)}
-            program = Path(sys.executable).with_name(command)
-            printed = subprocess.check_output([program, *words], cwd=folder, env=variables, **QUIET)
+            printed = subprocess.check_output([BIN / command, *words], cwd=folder, env=variables, **QUIET)
             print(f"{what}: {time.monotonic() - began:.2f} s", flush=True)
             return printed
 
