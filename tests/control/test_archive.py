@@ -12,9 +12,9 @@ from ebbtide.control.archive.catalogue import Catalogue
 from ebbtide.control.core import records, store_requests
 from ebbtide.control.core.archiver import READERS_S
 from ebbtide.control.core.job_log import LogSnapshot
-from ebbtide.control.core.outbox import Discard
 from ebbtide.control.core.requests.refusals import BusyError, ConflictError, UnknownError
 from ebbtide.control.core.storage import tightest
+from ebbtide.control.core.store_requests import Discard
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine, job_id
 from ebbtide.store.blobs import Space

@@ -5,6 +5,7 @@ import math
 import os
 import shutil
 from contextlib import nullcontext
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -238,6 +239,25 @@ def test_a_deletion_in_a_half_copied_store_spares_an_older_jobs_environment_and_
         world.blobs.put(key, [data])
     erase(world, cancel(old) if state == "unsaved" else old)
     assert not world.blobs.keys("environments/")
+
+
+@pytest.mark.parametrize("is_half_copied", [False, True])
+def test_an_abandoned_submissions_environment_is_deleted_unless_a_job_needs_it(world, tmp_path, is_half_copied):
+    world.blobs = open_blobs(directory.create(tmp_path / "store"))
+    shipping(world, b"solver")
+    if is_half_copied:
+        world.blobs.delete(world.blobs.keys("mapped/users/"))
+        world.run(1)
+        world.core.store_arrived(world.now)
+    for software in b"solver", b"other":
+        sha256, upload = hashlib.sha256(software).hexdigest(), world.core.uploads.begin(world.now, "refused")
+        job, folder = world.core.uploads.records[upload].full_id, environments._folder("owner", sha256)
+        if not mapped_files.join_any(world.blobs, job, folder, checks=False):
+            mapped_files.create(world.blobs, job, folder, partial(stream, data=software))
+        world.core.uploads.abandon(upload)
+        world.run(2)
+        assert bool(world.blobs.keys(folder)) == environments.is_stored(world.blobs, "owner", sha256)
+        assert bool(world.blobs.keys(folder)) == (software == b"solver") and not world.blobs.keys(f"jobs/{job}/")
 
 
 def test_a_leader_reads_the_older_jobs_once_for_each_copy_of_the_store(world, tmp_path, monkeypatch):

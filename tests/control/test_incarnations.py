@@ -6,7 +6,7 @@ import pytest
 from ebbtide.base.history import History
 from ebbtide.control.core import records, uploads
 from ebbtide.control.core.job_events import reports
-from ebbtide.control.core.outbox import Discard
+from ebbtide.control.core.store_requests import Discard
 from ebbtide.job.spec import CheckpointRef, JobSpec, Limits
 from ebbtide.protocol.api import job_id
 from ebbtide.protocol.control import LogChunk

@@ -15,10 +15,10 @@ from ebbtide.cluster import Cluster
 from ebbtide.control.core import failure_detector, planning, records, rollcall, uploads, views
 from ebbtide.control.core.job_events import allocation
 from ebbtide.control.core.machine_packages import MachinePackages
-from ebbtide.control.core.outbox import Adopt, Discard
+from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.requests.refusals import BusyError
 from ebbtide.control.core.sizing import Sizing
-from ebbtide.control.core.store_requests import Measure
+from ebbtide.control.core.store_requests import Discard, Measure
 from ebbtide.control.shell.connections import _Connection
 from ebbtide.job.spec import JobSpec, Limits
 from ebbtide.protocol.api import LimitsChange, job_id

@@ -27,14 +27,6 @@ class StoreRequest(Struct, frozen=True):
     """
 
 
-class Discard(StoreRequest, frozen=True):
-    """Delete the code bundle, and any copied state, of a submission that was cut short."""
-
-    job: str
-    upload: str
-    key: str
-
-
 class Adopt(StoreRequest, frozen=True):
     """Look for a checkpoint that this attempt has stored, and that is newer than the last one recorded."""
 

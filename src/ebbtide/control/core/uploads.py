@@ -10,8 +10,10 @@ from itertools import islice
 
 from msgspec import structs
 
-from ebbtide.control.core.outbox import Discard, Outbox
+from ebbtide.control.core.garbage import FindOlderJobs
+from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import UploadRecord, code_key
+from ebbtide.control.core.store_requests import Discard
 from ebbtide.protocol.api import OPERATOR_NAME
 
 ABANDONED_S = 3600.0
@@ -23,10 +25,17 @@ _AT_ONCE = 4
 class Uploads:
     """The open uploads. Each ends by being claimed for a new job, or by being abandoned and deleted."""
 
-    def __init__(self, outbox: Outbox, stem: str, records: dict[str, UploadRecord], claimed: Container[object]) -> None:
+    def __init__(
+        self,
+        outbox: Outbox,
+        stem: str,
+        records: dict[str, UploadRecord],
+        claimed: Container[object],
+        older: FindOlderJobs,
+    ) -> None:
         """`stem` is random, and names this leader term. `claimed` holds the uploads that jobs were made from."""
         self._outbox = outbox
-        self._stem = stem
+        self._stem, self._older = stem, older
         self._open = dict(sorted(records.items(), key=lambda item: item[1].at))
         for name in [name for name in self._open if name in claimed]:  # earlier releases could leave such a record
             self.claim(name)
@@ -85,7 +94,7 @@ class Uploads:
     def _discard(self, name: str) -> None:
         record = self._discarding[name] = structs.replace(self._open.pop(name), given_up=True)
         self._outbox.write(record.job, f"uploads/{name}", record)
-        self._outbox.request(Discard(record.full_id, name, code_key(record.full_id, name)))
+        self._outbox.request(Discard(record.full_id, name, code_key(record.full_id, name), self._older()))
 
     def done(self, now: float, request: Discard, error: str | None) -> None:
         record = self._discarding.pop(request.upload)
