@@ -265,6 +265,19 @@ def test_a_replaced_copy_gives_its_memory_back_if_that_is_cheap_or_needed(ample,
     assert np.frombuffer(keeper.pages, np.uint8).reshape(-1, PAGE_BYTES).any(axis=1).sum() == (1 + is_ample) * PAGES
 
 
+@pytest.mark.parametrize(("kept_every", "is_given_back"), [(8, True), (2, False)])
+def test_scattered_pages_of_a_replaced_copy_are_given_back_where_few_lie_between(kept_every, is_given_back, pool):
+    machine = pool.machines["partner"]
+    machine.room.ample_bytes = 0
+    pool.write((1, 1))
+    pool.pages.reshape(PAGES, -1)[changed := np.arange(PAGES) % kept_every > 0] += 1
+    written = pool.write((1, 2), (1, 1))
+    machine._by_job["a"][0].follow((1, 2))
+    assert pool.read(written, "partner") == pool.rank
+    kept = changed[512:].sum() if is_given_back else changed.sum()
+    assert machine.room.used_bytes == (PAGES + kept) * PAGE_BYTES
+
+
 @pytest.mark.parametrize(("slow_arrivals", "is_short"), [(1, True), (4, False)])
 def test_one_slow_arrival_of_eight_does_not_make_a_machine_keep_its_spare_memory(slow_arrivals, is_short):
     (room := Room(1 << 30, ample_bytes=0)).take(64 << 20)

@@ -23,6 +23,7 @@ PARITY_MARK = np.uint64(0xFFFF)  # set in the second half of a name that is not 
 ZEROS = hash_pages(memoryview(bytes(PAGE_BYTES)), np.arange(1))[0]  # the name of a page of zeros
 _PROBED_WORDS = range(0, PAGE_BYTES // 8, 73)
 _PAGES_AT_ONCE = 256  # that are read whole, or given back to the kernel
+_SLOTS_A_HUGE_PAGE = 512
 _NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
@@ -212,9 +213,13 @@ class Keeper:
         return np.concatenate([reused, added]), fresh
 
     def _give_back(self, slots: Numbers, shortest: int = _PAGES_AT_ONCE) -> None:
-        """Short runs keep their memory, since freeing them would split huge pages for little."""
+        """Short runs keep their memory, since freeing them would split huge pages for little.
+
+        But they do not in a huge page that is nearly free, as where ranks' libraries have turned out to be alike.
+        """
+        is_nearly_free = np.bincount(slots // _SLOTS_A_HUGE_PAGE) >= _SLOTS_A_HUGE_PAGE * 3 // 4
         for first, end in runs_of(np.sort(slots[self._has_memory[slots]])):
-            if end - first >= shortest:
+            if end - first >= shortest or is_nearly_free[first // _SLOTS_A_HUGE_PAGE]:
                 self._advise(mmap.MADV_DONTNEED, first, end)
                 self._has_memory[first:end] = False
                 self.room.give_back((end - first) * PAGE_BYTES)
