@@ -115,6 +115,20 @@ One sample of 8 MiB was too few: it happened to be warm, the workers dropped the
 The first rule took one slow sample as proof for good, so a hiccup on a quick machine did the same. It now takes the mean of the last 32. On a day when this VM's fresh pages took 35 ms, the same two hosts, on two shared cores, then had
 3.66 between copies, a mean of 4.14 and a peak of 6.25 (`python -m benchmarks.copies --machines 2 --slots 4 --memory 2`). The mean is high because each copy took 6 s there.
 
+**The 3.66 was every second copy.** The others left 3.50. A first copy holds each rank's libraries, and later ones build on a single set, so 160 MiB a machine came free in 6,400 runs of about six pages.
+Runs under 1 MiB were kept, to spare huge pages. They now go back too where their huge page is three quarters free. With sleeping steps, and the test of fresh pages switched off, one run each:
+
+| | between copies | mean | peak, sampled each second |
+| --- | --- | --- | --- |
+| Before | 3.50 and 3.66 in turn | 3.95 | 5.99 |
+| Now | 3.49 to 3.50 | 3.85 | 5.86 |
+
+The peaks differ only by chance. **The peak was not cut.** It is the ranks and services (1.45), the capture (1.17) and two copies on two machines (4.05), less what early workers have given back.
+Only the capture can go, so the floor is 5.5. Two ways to it were rejected on paper:
+
+- Free the capture page by page, as the last keeper takes it. A keeper that fails half way could then not be replaced, and a slip would send zeros under true hashes. Nor is it sure to help a machine, which may receive before its own workers send.
+- Let a machine's workers take turns. A tight job stands still through every turn.
+
 Three hosts with 2 GiB and one slot each now keep every copy, and had at most 27 s of work at risk.
 
 Rejected on paper: a buffer that the worker shares with its keeper would save one state and 25 ms, but shared memory has no huge pages by default, and the kernel cannot take it back.
@@ -163,4 +177,22 @@ The design would gain only where a core holds eight ranks or more. It would also
 
 We looked again, for a cheaper start. A restart of 16 ranks takes 0.23 core-seconds for each. Half is the kernel's, in page faults, reads and the old processes' ends, and no function has a tenth of it.
 Going back in place would also have to undo the job's directory under live processes, where each attempt now builds a new one. It is still not built. `python -m benchmarks.copies.restart` times a restart.
-On four shared cores, four ranks ran again 1.0, 1.1, 1.6 and 3.0 s after the loss was noticed, and 16 after 1.3 and 2.1 s. The roll call takes 0.6 s of that, unless silence has told of the loss. We did not find the cause of the 3.0, and did not run 120 ranks.
+On four shared cores, four ranks ran again 1.0, 1.1, 1.6 and 3.0 s after the loss was noticed, and 16 after 1.3 and 2.1 s. The roll call takes 0.6 s of that, unless silence has told of the loss. We did not find the cause of the 3.0.
+
+### 120 ranks, measured
+
+On a quiet VM with 32 cores, 120 ranks of 32 MiB ran again 3.82, 3.47, 3.42 and 3.58 s after the loss was noticed. **That misses the 2 s.** With a core each (`--workers 28 --slots 4`), it took 1.34 and 1.41 s.
+Ranks this small have no fast copy, so they come from the store, which was a folder. Seconds until the last rank has passed each step, in one run each:
+
+| step | 120 ranks | 28 ranks | would going back in place save it? |
+| --- | --- | --- | --- |
+| The roll call | 0.70 | 0.61 | No |
+| Old tasks end, and new ones start and connect | 0.76 | 0.14 | For survivors |
+| The images are read, unpacked and checked | 1.56 | 0.43 | Only the pages that have not changed |
+| The processes are rebuilt and thawed | 0.56 | 0.17 | For survivors |
+
+So the miss is that of four ranks on a core, and 120 ranks on cores of their own were not run. Going back in place would save at most 1.3 s of the crowded 3.6 in this job, whose every page changes. It would still miss, unless survivors also kept their last capture,
+which would bring it near 1.5 s. With a core each it would save nothing, since all wait for the lost ranks. It needs four things: workers that outlive an attempt, and so another rule of fencing; a restore into a live process, with a fresh start
+where threads, maps or files differ; an undo of the job's directory under open descriptors; and a reset of the message library's links.
+
+The roll call waits its whole half second for the dead machine. We left that, since a shorter one would also pass over busy machines that are well. If the coordinator dies with the machine, the loss is noticed only by silence, after 4.5 to 5 s, and no roll call follows.
