@@ -120,8 +120,8 @@ class Injector:
         for member in members:
             member.resume()
 
-    def leaderless(self, for_s: float, coordinators: Sequence[tuple[str, TaskView]]) -> None:
-        """Kills every controller for `for_s`, and near the end half of the `coordinators` that have saved meanwhile.
+    def leaderless(self, for_s: float) -> None:
+        """Kills every controller for `for_s`, and near the end half of the coordinators that have saved meanwhile.
 
         What their jobs saved is then known only to the store, so the next leader has to adopt it.
         """
@@ -129,10 +129,12 @@ class Injector:
         groups = {controller.pid for controller in controllers}
         self._kill([process for process in marked(self.cluster.name) if process.group in groups])
         self.record("kill_controllers", at, None, for_s=for_s)
+        since = time.time()  # on a busy host the kill takes seconds, in which other lanes replace coordinators
         time.sleep(for_s - 2.0)
-        savers = {(offer["job"], offer["seat"]) for offer in self.recorded("coordinator", "offer", at)}
-        for job, task in [(job, task) for job, task in coordinators if (job, task.seat) in savers][::2]:
-            self.task("kill_coordinator", job, task)
+        savers = {offer["pid"]: offer for offer in self.recorded("coordinator", "offer", since)}
+        for one in [one for pid, one in savers.items() if identify(pid)][::2]:
+            task = TaskView(one["seat"], "coordinator", one["machine"], "", one["pid"], "member")
+            self.task("kill_coordinator", one["job"], task)
         time.sleep(2.0)
         for controller in controllers:
             controller.start()

@@ -275,8 +275,8 @@ class Storm:
         with self._controllers, self._skip_if_down():
             jobs = [job.id for job in self._client.jobs(["starting", "running", "recovering"])]
             tasks = [(job, task) for job in jobs for task in self._client.seats(job)]
-            if coordinators := [(job, task) for job, task in tasks if task.role == "coordinator" and task.pid]:
-                self._injector.leaderless(self._outages_s[done], coordinators)
+            if any(task.role == "coordinator" and task.pid for _, task in tasks):
+                self._injector.leaderless(self._outages_s[done])
 
     def _on_stores(self, draw: random.Random) -> None:
         """One disk at a time, since the stores promise no more."""
