@@ -36,6 +36,9 @@ def spoils(events):
         ),
     )
     billed = of("call", "cost", lambda e: e["status"] == 200 and e["reply"]["markets"])
+    went_on = of("script", test=lambda e: e["trace"][1:])
+    meddled = {e["job"] for e in events if e["kind"] == "meddled"}
+    fixed = of("call", "status", lambda e: e["reply"].get("policy") == "fixed")
     commands, data, people = verdict.check_commands, verdict.check_data, verdict.check_people
     return [
         (commands, "the output of `run`", ran, lambda e: e.update(out=without_a_line(e["out"]))),
@@ -60,6 +63,18 @@ def spoils(events):
             of("synced", test=lambda e: e["files"]),
             lambda e: e["files"].update({"rank0/log.txt": "1 1\n"}),
         ),
+        (
+            commands,
+            "nothing of the user's is lost",
+            of("ran", test=lambda e: e["job"] in meddled and not e["given_up"]),
+            lambda e: e["files"].pop("mine.txt"),
+        ),
+        (verdict.check_again, "the output across resumes", of("ran again"), lambda e: e.update(out=e["out"] * 2)),
+        (verdict.check_scripts, "a script runs once", went_on, lambda e: e["trace"].append("begun")),
+        (verdict.check_scripts, "only with finished results", went_on, lambda e: e["found"].pop("rank0/log.txt")),
+        (verdict.check_cores, "never share", fixed, lambda e: e["reply"].update(claim=1.5)),
+        (verdict.check_pool, "stays with its last job", of("end"), lambda e: e.update(environments=[])),
+        (verdict.check_pool, "leaves no environment", of("end"), lambda e: e["environments"].append("0" * 64)),
         (data, "the result", of("read", "result"), lambda e: e["value"].reverse()),
         (
             data,
