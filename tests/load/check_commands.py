@@ -170,7 +170,9 @@ def check_commands(record):
                 for e in [*record.events, {"words": ["down"], "at": math.inf}]
                 if e.get("words") == ["down"] and e["at"] > down
             )
-            if (attached_at := ran.get("attached_at") or 0) < gone:
+            spawned_at, attached_at = ran.get("attaching") or (0, 0)
+            had_leader = spawned_at < down and not record.faults_near(spawned_at, down, "contr|black", 5)
+            if attached_at < gone or had_leader:
                 record.check("`run` exits at `down`, and not at the next `up`", ran["at"] < gone + 1, lambda: where)
             else:  # no controller had answered this command, so none could tell it
                 record.check(

@@ -165,15 +165,16 @@ class Runner(User):
         run.beside(self.watch, job, case, folder, exited)
         for work in (disturb, *[feed] * bool(sink)):
             run.beside(work)
-        (out, err), attached_at = children[-1].communicate(), None
+        (out, err), attaching = children[-1].communicate(), None
         while -children[-1].returncode in {signal.SIGHUP, signal.SIGKILL}.intersection(signalled) and not run.given_up:
             time.sleep(draw.uniform(0, 6))
             children.append(run.spawn(self.who, ["attach", job], run.out))
+            spawned_at = now()
             select.select([children[-1].stderr], [], [])  # its first line comes once a controller has answered
-            attached_at, more = now(), children[-1].communicate()
+            attaching, more = (spawned_at, now()), children[-1].communicate()
             out, err = out + more[0], err + more[1]
         exited.set()
-        code, attached = children[-1].returncode, {"attached": len(children) - 1, "attached_at": attached_at}
+        code, attached = children[-1].returncode, {"attached": len(children) - 1, "attaching": attaching}
         self.note_end("ran", job, folder, began=began, code=code, out=out, err=err, signalled=signalled, **attached)
         facts["starved"] = bool(sink) and code not in (0, case["status"])  # nobody may send the rest of its input
         self.status(job)
