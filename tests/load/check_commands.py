@@ -61,6 +61,12 @@ def folder_at_end(record, life):
     return mine | record.model(life).files() | kept
 
 
+def was_overtaken(record, ran):
+    """Whether the job was resumed before the command had brought its ending back, and the command said so."""
+    resumes = record.effects(ran["job"], "resume")
+    return "has been resumed meanwhile" in ran["err"] and any(a < ran["at"] for a, _, _ in resumes)
+
+
 def check_again(record):
     """A program that was stopped, resumed and taken up again ends as if it had never been stopped."""
     for ran in record.of("ran again"):
@@ -99,7 +105,8 @@ def check_scripts(record):
         record.check("a repeated `batch` is the first", code == e["code"] or not out, lambda: f"{code} {err} {where}")
         life, status = (id, record.lives[id][0]), record.programs[id]["case"]["status"]
         if re.search(rf"failed after .*: exit status {status}:", record.ran[id]["err"]) and not e["signalled"]:
-            record.check("a script goes on when its program fails", trace[1:], lambda: where)
+            good = trace[1:] or was_overtaken(record, record.ran[id])
+            record.check("a script goes on when its program fails", good, lambda: where)
         if trace[1:]:
             found, want = unedited(e["found"]), record.model(life).files()
             good = trace[1:] == [str(status)] and found.items() >= want.items()
@@ -152,6 +159,7 @@ def check_commands(record):
             ended
             or (ran["code"] == 1 and cancelled)
             or (ran["code"] == 75 and limited)
+            or (ran["code"] in (74, None) and was_overtaken(record, ran))
             or (ran["code"] is None and (cancelled or limited))  # its script was stopped
             or -(ran["code"] or 0) in ran["signalled"],
             lambda: f"{where} {own[-4:]}",
