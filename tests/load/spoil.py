@@ -39,6 +39,7 @@ def spoils(events):
     went_on = of("script", test=lambda e: e["trace"][1:])
     meddled = {e["job"] for e in events if e["kind"] == "meddled"}
     fixed = of("call", "status", lambda e: e["reply"].get("policy") == "fixed")
+    shipped = of("end", test=lambda e: e.get("environments"))
     commands, data, people = verdict.check_commands, verdict.check_data, verdict.check_people
     return [
         (commands, "the output of `run`", ran, lambda e: e.update(out=without_a_line(e["out"]))),
@@ -73,8 +74,8 @@ def spoils(events):
         (verdict.check_scripts, "a script runs once", went_on, lambda e: e["trace"].append("begun")),
         (verdict.check_scripts, "only with finished results", went_on, lambda e: e["found"].pop("rank0/log.txt")),
         (verdict.check_cores, "never share", fixed, lambda e: e["reply"].update(claim=1.5)),
-        (verdict.check_pool, "stays with its last job", of("end"), lambda e: e.update(environments=[])),
-        (verdict.check_pool, "leaves no environment", of("end"), lambda e: e["environments"].append("0" * 64)),
+        (verdict.check_pool, "stays with its last job", shipped, lambda e: e.update(environments=[])),
+        (verdict.check_pool, "leaves no environment", shipped, lambda e: e["environments"].append("0" * 64)),
         (data, "the result", of("read", "result"), lambda e: e["value"].reverse()),
         (
             data,
