@@ -10,7 +10,7 @@ from tests.load.verdict import report
 
 
 def test_a_spoiled_record_is_noticed(tmp_path):
-    """The record is of 100 s with the faults control, machines, cloud and waves. Most of its polls are left out."""
+    """The record is of 200 s with five groups of faults. Most of its polls, and one script, are left out."""
     with lzma.open(Path(__file__).with_name("sound.jsonl.xz"), "rt") as lines:
         events = list(map(json.loads, lines))
     assert report(Record(events, tmp_path), 0)
