@@ -104,6 +104,19 @@ def test_workers_wait_for_the_replacement_while_there_is_time_and_are_then_squee
     pool.until(lambda: victim not in pool.cloud.running, 20)
 
 
+@pytest.mark.parametrize("shares", [False, True])
+@pytest.mark.parametrize("iteration_s", [5, 12, 18])
+def test_a_job_with_long_iterations_has_left_before_the_notice_runs_out(iteration_s, shares):
+    pool = pool_of(A, B, boot_s=(110, 110))
+    jobs = [pool.lend(name, 9, 4.5) for name in "xy"] if shares else [pool.start("x", 2 * SLOTS)]
+    sizes = [job.size for job in jobs]
+    for job in jobs:
+        job.extra["iteration_s"], job.handoff_s = iteration_s, 6 * iteration_s
+    pool.preempt(victim := min(pool.planned(), key=pool.planned().get))
+    assert pool.until(lambda: not any(victim in job.machines for job in jobs)) < 118
+    pool.until(lambda: [job.size for job in jobs] == sizes)
+
+
 def test_a_job_with_slack_waits_for_spot_and_gets_on_demand_machines_once_that_runs_short():
     pool = pool_of(A, B, DEAR)
     job = pool.start("job", SLOTS, slack_s=1000)

@@ -10,6 +10,7 @@ from ebbtide.runtime.coordinator import copies
 from ebbtide.scheduler.ledger_choice import RETRY_S
 from tests.sim.storm import OFFERS
 from tests.sim.test_copies import Story
+from tests.sim.test_slow_store import coordinator_of
 from tests.sim.world import World
 
 
@@ -34,6 +35,19 @@ def test_a_job_leaves_the_machines_of_a_wave_with_no_rollback(wave):
     story.world.until(lambda: not set(struck) & set(story.world.cloud.running_machines()), 55)
     story.finish_promptly()
     assert len(struck) == 2 and story.record.rollbacks == 0
+
+
+@pytest.mark.parametrize("ran_s", [90, 93, 96])
+def test_a_job_with_long_iterations_leaves_in_time_though_no_replacement_comes_first(ran_s):
+    """Its iterations take about 9 s, so the last 30 s of the notice are too few for its ranks and its coordinator."""
+    world = World(0, speed=1, slots=2, quota=2, step_s=2)
+    story = Story(world, 4, 1.0, 0.25, 40, 1)
+    world.run(ran_s)
+    world.faults.preempt(victim := coordinator_of(story).host)
+    world.until(lambda: victim not in world.cloud.running_machines(), 125)
+    world.until(lambda: len(world.tasks(story.job)) == 5)
+    story.finish_promptly()
+    assert story.record.rollbacks == 0
 
 
 def test_a_job_outlives_the_whole_spot_market_and_returns_to_it():

@@ -27,7 +27,6 @@ START_LEAD_S = 8.0  # a new job counts on machines launched up to this long afte
 CHOOSY_S = 30.0  # a new job that has waited this long, with no machine on its way, takes whatever gaps there are
 LEAST_STEP = 0.15  # part of a growth is worth a move of its own if it adds this much to the job's size
 MANY_RECOVERING = 2000  # workers. A pass that places so many does nothing else, since more are likely to follow.
-GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to go are given up
 
 
 class Placement:
@@ -298,7 +297,7 @@ class Placement:
             rooms = picker.rooms(tenant, count, barred=barred)
             rooms.pop(machine, None)  # a barred machine may still be open
             if sum(rooms.values()) < count and machine in supply.draining:
-                may_wait = supply.may_await_replacement(machine, tenant.demand.pause_s)
+                may_wait = supply.may_await_replacement(machine, tenant.demand)
                 rooms = rooms if may_wait else self._rooms_to_run(tenant, count, wanted=False)
             elif sum(rooms.values()) < count and not tenant.whole and is_by_choice:
                 rooms = picker.rooms(tenant, count, False, barred)  # its cores are there, but in fractions
@@ -311,7 +310,7 @@ class Placement:
             if lacking <= 0:
                 why = "it is slower than its others" if is_slower else self._closed.get(machine, BARRED_REASON)
                 tenant.reasons.append(f"it moves {count} of its workers off {machine}: {why}")
-            elif supply.notice_left_s(machine) <= GIVE_UP_S and tenant.size - lacking >= _least(tenant):
+            elif supply.is_last_chance(machine, tenant.demand) and tenant.size - lacking >= _least(tenant):
                 tenant.reasons.append(
                     f"it gives up {lacking} of its workers: {machine} is preempted, and no slot is free"
                 )

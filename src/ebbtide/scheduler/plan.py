@@ -87,6 +87,7 @@ class Demand(Struct):
     reason: str = ""  # why it wants `size`
     avoid: Sequence[str] = ()  # machines that it has found slow
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
+    iteration_s: float = 0.0  # from one of its boundaries to the next; 0 if unknown
     suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
     barred: Sequence[str] = ()  # the suspects that are so probably broken that the job would rather wait for others
     may_be_at_fault: bool = False  # its processes crash or are killed, so another machine may be no better

@@ -19,6 +19,10 @@ SLOW_MEMORY_S = 120.0  # a machine is avoided for this long after the last compl
 SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_AVOIDED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
 LEAVING_S, LEAVING_PAUSES = 45.0, 3.0  # the part of a notice that is kept for a move
+GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to go are given up
+# Either comes sooner if iterations are long. The ranks move at the second boundary, a save may take the third, and the
+# coordinator follows two boundaries after the ranks. See journal/spot-notices.md.
+HANDOFF_S, HANDOFF_ITERATIONS = 15.0, 6
 BARRED_REASON = "a job keeps failing there"
 
 
@@ -48,6 +52,10 @@ def _found_slow(demands: Sequence[Demand]) -> set[str]:
     voters = Counter(machine for demand in sharers for machine in votes.keys() & demand.members.keys())
     agreed = {machine for machine, count in votes.items() if 2 * count >= voters[machine]}
     return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.need and len(d.members) > 1)))
+
+
+def _handoff_s(demand: Demand) -> float:
+    return HANDOFF_S + HANDOFF_ITERATIONS * demand.iteration_s
 
 
 def slots_of(machines: Iterable[Machine]) -> int:
@@ -169,11 +177,15 @@ class Supply:
             return math.inf
         return (known.ends_at or known.since + self.ledger.settings.notice_s) - self.now
 
-    def may_await_replacement(self, machine: str, pause_s: float) -> bool:
+    def may_await_replacement(self, machine: str, demand: Demand) -> bool:
         """Whether workers stay on a machine that the cloud wants back, since squeezing them in slows other jobs."""
         known = self.draining[machine]
-        has_time = self.notice_left_s(machine) > LEAVING_S + LEAVING_PAUSES * pause_s
+        has_time = self.notice_left_s(machine) > max(LEAVING_S, _handoff_s(demand)) + LEAVING_PAUSES * demand.pause_s
         return has_time and (known.preempted or known.reason == WARNED_REASON) and bool(self.coming or not self.is_full)
+
+    def is_last_chance(self, machine: str, demand: Demand) -> bool:
+        """Whether a job must begin to leave a preempted machine now, even with fewer workers."""
+        return self.notice_left_s(machine) <= max(GIVE_UP_S, _handoff_s(demand))
 
     def explain(self, tenant: Tenant, size: int, missing: float, ahead: float, free: float, what: str) -> Wait:
         """Why a job that wants `size` workers waits for `missing` cores, behind jobs that wait for `ahead` cores."""

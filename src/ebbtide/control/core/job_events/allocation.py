@@ -59,6 +59,7 @@ def demand(job: Job, now: float) -> Demand | None:
     if (width := job.width) > 1:  # it may have shared cores in an attempt on machines with more memory
         demand.width, demand.sharing, demand.need = width, None, None
     demand.immovable = stays
+    demand.iteration_s = job.sizing.load.iteration_s if job.sizing.load else 0.0
     demand.granted_pin = record.granted_pin or 0
     demand.awaits_store = job.awaits_store(now)
     advised = job.sizing.recommendation.size if job.sizing.recommendation else record.limits.workers
