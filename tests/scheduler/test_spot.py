@@ -105,16 +105,36 @@ def test_workers_wait_for_the_replacement_while_there_is_time_and_are_then_squee
 
 
 @pytest.mark.parametrize("shares", [False, True])
-@pytest.mark.parametrize("iteration_s", [5, 12, 18])
+@pytest.mark.parametrize("iteration_s", [12, 18])
 def test_a_job_with_long_iterations_has_left_before_the_notice_runs_out(iteration_s, shares):
     pool = pool_of(A, B, boot_s=(110, 110))
-    jobs = [pool.lend(name, 9, 4.5) for name in "xy"] if shares else [pool.start("x", 2 * SLOTS)]
+    jobs = [pool.lend(name, 9, 4.5) for name in "xy"] if shares else [pool.start("x", 2 * SLOTS, slack_s=200)]
     sizes = [job.size for job in jobs]
     for job in jobs:
-        job.extra["iteration_s"], job.handoff_s = iteration_s, 6 * iteration_s
+        job.extra["iteration_s"], job.handoff_s = iteration_s, 3 * iteration_s
     pool.preempt(victim := min(pool.planned(), key=pool.planned().get))
     assert pool.until(lambda: not any(victim in job.machines for job in jobs)) < 118
     pool.until(lambda: [job.size for job in jobs] == sizes)
+
+
+def test_a_job_without_slack_keeps_its_workers_while_the_replacement_may_yet_come():
+    pool = pool_of(A, B, boot_s=(80, 80))
+    job = pool.start("x", 2 * SLOTS, iteration_s=12)
+    pool.preempt(victim := job.coordinator)
+    pool.until(lambda: victim not in job.machines, 110)
+    assert {grant.size for grant in job.grants} == {2 * SLOTS}
+
+
+@pytest.mark.parametrize(("machines", "ships", "goes"), [(1, False, True), (1, True, False), (2, True, True)])
+def test_a_coordinator_goes_ahead_of_workers_that_wait_for_the_replacement(machines, ships, goes):
+    pool = pool_of(A, B, boot_s=(80, 80))
+    job = pool.start("x", machines * SLOTS, ships_environment=ships)
+    pool.start("neighbour", SLOTS)
+    pool.preempt(victim := job.coordinator)
+    pool.run(20)
+    assert job.members[victim] == SLOTS and (job.coordinator != victim) == goes
+    pool.until(lambda: victim not in job.machines, 90)
+    assert job.coordinator in job.members
 
 
 def test_a_job_with_slack_waits_for_spot_and_gets_on_demand_machines_once_that_runs_short():

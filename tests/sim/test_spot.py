@@ -39,9 +39,9 @@ def test_a_job_leaves_the_machines_of_a_wave_with_no_rollback(wave):
 
 @pytest.mark.parametrize("ran_s", [90, 93, 96])
 def test_a_job_with_long_iterations_leaves_in_time_though_no_replacement_comes_first(ran_s):
-    """Its iterations take about 9 s, so the last 30 s of the notice are too few for its ranks and its coordinator."""
-    world = World(0, speed=1, slots=2, quota=2, step_s=2)
-    story = Story(world, 4, 1.0, 0.25, 40, 1)
+    """Its iterations take about 6 s, so the last 30 s of the notice are too few for its ranks and coordinator."""
+    world = World(0, speed=1, slots=2, quota=2, step_s=1.25)
+    story = Story(world, 4, 1.0, 0.25, 60, 1)
     world.run(ran_s)
     world.faults.preempt(victim := coordinator_of(story).host)
     world.until(lambda: victim not in world.cloud.running_machines(), 125)

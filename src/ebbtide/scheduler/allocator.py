@@ -14,6 +14,7 @@ a bounded amount of work (`effort`), and leaves the rest to the next.
 import math
 from collections import defaultdict
 from collections.abc import Container, Sequence
+from zlib import crc32
 
 from msgspec import structs
 
@@ -131,7 +132,7 @@ class Allocator:
             if tenant.demand.stage is Stage.RUNNING and tenant.workers == tenant.demand.members:
                 tenant.reasons.clear()  # its moves have cancelled out
             is_whole = tenant.whole or (tenant.awaits_whole_cores and occupancy.make_whole(tenant, ledger.machines))
-            _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, closed)
+            _add_to_plan(plan, tenant, None if is_whole else _need_to_record(plan, tenant), supply, occupancy, closed)
             if not is_whole and (missing := _shortfall(tenant, occupancy, unmet)) is not None:
                 plan.waits.append(supply.explain(tenant, tenant.size, missing, 0.0, 0.0, "more for its workers"))
                 if missing and tenant.awaits_whole_cores and not tenant.demand.busy:
@@ -224,7 +225,9 @@ def _blame_caps(plan: Plan, tenants: Sequence[Tenant], caps: dict[str, float], i
             plan.waits[place] = Wait(wait.job, Cause.OWNER_QUOTA, wait.size, reason)
 
 
-def _add_to_plan(plan: Plan, tenant: Tenant, need: float | None, supply: Supply, closed: dict[str, str]) -> None:
+def _add_to_plan(
+    plan: Plan, tenant: Tenant, need: float | None, supply: Supply, occupancy: Occupancy, closed: dict[str, str]
+) -> None:
     """Adds to the plan whatever has changed for one job."""
     demand, workers = tenant.demand, tenant.workers
     present = demand.coordinator if demand.stage is Stage.RUNNING else None
@@ -232,7 +235,12 @@ def _add_to_plan(plan: Plan, tenant: Tenant, need: float | None, supply: Supply,
     if not demand.busy and (tenant.reasons or present in leave):
         coordinator = _coordinator_machine(present, workers, leave, closed, supply.ledger.reachable)
         # The coordinator moves alone only if no worker must follow it: the job would be busy when their slots come.
-        if not tenant.reasons and present not in (coordinator, *workers):
+        # But it goes ahead of workers that wait out a notice, whose end would leave it no time to follow them.
+        goes_ahead = not tenant.reasons and supply.has_time_to_go_ahead(present or "", demand)
+        if goes_ahead and coordinator == present and not demand.ships_environment:
+            others = [m for m in occupancy.open[demand.arithmetic] if m not in closed and m not in demand.barred]
+            coordinator = others[crc32(demand.job.encode()) % len(others)] if others else coordinator
+        if not tenant.reasons and present != coordinator and (goes_ahead or present not in workers):
             tenant.reasons.append(f"its coordinator leaves {present}: {closed[present or '']}")
         if tenant.reasons:
             reason = "; ".join(tenant.reasons)

@@ -88,6 +88,7 @@ class Demand(Struct):
     avoid: Sequence[str] = ()  # machines that it has found slow
     pause_s: float = 0.0  # what a move would take out of its slack; 0 if it does not care
     iteration_s: float = 0.0  # from one of its boundaries to the next; 0 if unknown
+    ships_environment: bool = False  # so a machine that is new to it may need minutes to start a task
     suspects: Sequence[str] = ()  # machines on which its processes have failed repeatedly: their slots are taken last
     barred: Sequence[str] = ()  # the suspects that are so probably broken that the job would rather wait for others
     may_be_at_fault: bool = False  # its processes crash or are killed, so another machine may be no better

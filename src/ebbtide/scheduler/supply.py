@@ -20,9 +20,9 @@ SLOW_PATIENCE_S = 30.0  # and replaced once complaints have lasted this long
 MOST_AVOIDED_PART = 0.1  # when more machines than this look slow, the fault is not theirs
 LEAVING_S, LEAVING_PAUSES = 45.0, 3.0  # the part of a notice that is kept for a move
 GIVE_UP_S = 30.0  # this long before a preemption, workers that have nowhere to go are given up
-# Either comes sooner if iterations are long. The ranks move at the second boundary, a save may take the third, and the
-# coordinator follows two boundaries after the ranks. See journal/spot-notices.md.
-HANDOFF_S, HANDOFF_ITERATIONS = 15.0, 6
+# Either comes sooner if iterations are long. The ranks move at the second boundary, or at the third after a save, and
+# a coordinator that has yet to leave takes as many again. See journal/spot-notices.md.
+HANDOFF_S, HANDOFF_ITERATIONS = 15.0, 3
 BARRED_REASON = "a job keeps failing there"
 
 
@@ -54,8 +54,8 @@ def _found_slow(demands: Sequence[Demand]) -> set[str]:
     return agreed.union(*(d.avoid for d in demands if not d.anchored and not (d.need and len(d.members) > 1)))
 
 
-def _handoff_s(demand: Demand) -> float:
-    return HANDOFF_S + HANDOFF_ITERATIONS * demand.iteration_s
+def _handoff_s(machine: str, demand: Demand) -> float:
+    return HANDOFF_S + HANDOFF_ITERATIONS * demand.iteration_s * (2 if demand.coordinator == machine else 1)
 
 
 def slots_of(machines: Iterable[Machine]) -> int:
@@ -180,12 +180,21 @@ class Supply:
     def may_await_replacement(self, machine: str, demand: Demand) -> bool:
         """Whether workers stay on a machine that the cloud wants back, since squeezing them in slows other jobs."""
         known = self.draining[machine]
-        has_time = self.notice_left_s(machine) > max(LEAVING_S, _handoff_s(demand)) + LEAVING_PAUSES * demand.pause_s
+        leaving_s = max(LEAVING_S, _handoff_s(machine, demand)) + LEAVING_PAUSES * demand.pause_s
+        has_time = self.notice_left_s(machine) > leaving_s
         return has_time and (known.preempted or known.reason == WARNED_REASON) and bool(self.coming or not self.is_full)
 
+    def has_time_to_go_ahead(self, machine: str, demand: Demand) -> bool:
+        """Whether a coordinator can leave a preempted machine by itself, and its workers still do so afterwards."""
+        return max(GIVE_UP_S, _handoff_s(machine, demand)) < self.notice_left_s(machine) < math.inf
+
     def is_last_chance(self, machine: str, demand: Demand) -> bool:
-        """Whether a job must begin to leave a preempted machine now, even with fewer workers."""
-        return self.notice_left_s(machine) <= max(GIVE_UP_S, _handoff_s(demand))
+        """Whether a job must begin to leave a preempted machine now, even with fewer workers.
+
+        A long run on fewer workers can cost more time than a rollback to the last save, so it takes slack.
+        """
+        early_s = _handoff_s(machine, demand) if demand.slack_s >= self.ledger.settings.notice_s else 0.0
+        return self.notice_left_s(machine) <= max(GIVE_UP_S, early_s)
 
     def explain(self, tenant: Tenant, size: int, missing: float, ahead: float, free: float, what: str) -> Wait:
         """Why a job that wants `size` workers waits for `missing` cores, behind jobs that wait for `ahead` cores."""

@@ -60,6 +60,7 @@ def demand(job: Job, now: float) -> Demand | None:
         demand.width, demand.sharing, demand.need = width, None, None
     demand.immovable = stays
     demand.iteration_s = job.sizing.load.iteration_s if job.sizing.load else 0.0
+    demand.ships_environment = job.spec.environment is not None
     demand.granted_pin = record.granted_pin or 0
     demand.awaits_store = job.awaits_store(now)
     advised = job.sizing.recommendation.size if job.sizing.recommendation else record.limits.workers
