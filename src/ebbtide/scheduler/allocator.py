@@ -236,7 +236,8 @@ def _add_to_plan(
         coordinator = _coordinator_machine(present, workers, leave, closed, supply.ledger.reachable)
         # The coordinator moves alone only if no worker must follow it: the job would be busy when their slots come.
         # But it goes ahead of workers that wait out a notice, whose end would leave it no time to follow them.
-        goes_ahead = not tenant.reasons and supply.has_time_to_go_ahead(present or "", demand)
+        is_waiting = not tenant.reasons and any(wait.job == demand.job for wait in plan.waits)
+        goes_ahead = is_waiting and supply.has_time_to_go_ahead(present or "", demand)
         if goes_ahead and coordinator == present and not demand.ships_environment:
             others = [m for m in occupancy.open[demand.arithmetic] if m not in closed and m not in demand.barred]
             coordinator = others[crc32(demand.job.encode()) % len(others)] if others else coordinator

@@ -151,7 +151,10 @@ class Provisioner:
         waiting = [*held_back, *[None] * bool(queued)]
         blocked = [] if is_explained or need.match.mixed else waiting
         self._blocked_since = {job: self._blocked_since.get(job, now) for job in blocked}
-        self._adding_for.intersection_update(waiting)
+        # Workers on a preempted machine still wait, though their job is not listed while its coordinator moves.
+        preempted = supply.draining.keys() - supply.drained.keys()
+        is_leaving = bool(preempted) and any(not preempted.isdisjoint(d.members) for d in need.match.jobs)
+        self._adding_for.intersection_update([*waiting, *[None] * is_leaving])
         overdue = [job for job, since in self._blocked_since.items() if now - since >= PATIENCE_S]
         self._adding_for.update(overdue)
         plan.too_many_coming = supply.coming > 0 and missing + slots_of(need.dear) <= -slots and not need.wide.total()
