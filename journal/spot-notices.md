@@ -43,3 +43,27 @@ quarter of the notice is left, and not while any block is still on a machine tha
 In the second trial the machine was now released after 91 s, with no rollback (one run).
 
 **Cost.** The upload so far is wasted. A job that is preempted more often than it can store a checkpoint keeps its work, but saves none of it.
+
+## A move that misses its notice
+
+A job of [the real solvers](spot-pools.md#real-solvers) rolled back although its machine had notice. Three runs with histories, of 90 s and two waves each, had five such rollbacks. In the three that we read, the move had been granted, and the machine ended before it was over.
+**A handoff is counted in boundaries, and the notice was shared out in seconds.** Ranks move at the second boundary after a grant, or at the third after a save. The coordinator then needs two more, and its predecessor is needed for another.
+Workers waited for the replacement until 45 s were left, or 30 s if they had to be given up. With the cloud's clock at 8 times, those solvers' iterations count as 14 to 24 s. But 5 s at real speed is already too long for the last 30 s.
+
+| option | outcome |
+| --- | --- |
+| Keep 15 s and six iterations for any move, and give up workers then | Two rollbacks in the same three runs. But a job of 45 s was **late** twice, at 1.15 and 1.25: it ran on one worker of three, which also stretched the handoff. A rollback to the last save had cost it less. |
+| Name the successor in the epoch that moves the ranks | Saves two boundaries, but a coordinator would hand over with moves unacknowledged. Not tried. |
+| **The coordinator goes ahead** while the workers wait. It needs no slot, and pauses nobody | Leaves three boundaries for the end of the notice. Workers are squeezed in that much sooner, but given up early only with a whole notice of slack. |
+
+The coordinator goes to another machine of its job, or else to any of its arithmetic, and later rejoins its workers. It does not go to a strange one if the job ships an environment, since fetching that could keep the job busy when its slots come.
+
+Rollbacks of eight, in the whole-system simulation at real speed, for a job that is 90 s old and so has little slack:
+
+| an iteration | the replacement boots in | before | now |
+| --- | --- | --- | --- |
+| 5 s | 60, 85, 110 s | 0, 2, 4 | 0, 0, 0 |
+| 8 s | the same | 1, 4, 8 | 0, 0, 2 |
+| 11 s | 60, 85 s | 4, 6 | 1, 3 |
+
+Two older tests caught faults in the first version. A job that a short pass had not reached sent its coordinator ahead, though its workers could have gone at once. And while the coordinator moved, the job was not listed as waiting, so the pool took its replacement for idle and bought another.
