@@ -54,7 +54,8 @@ The hypervisor took about 2.5% in the first two columns, and `mpiexec` itself mo
 | OpenFOAM, now | 86.2 / 72.4 = 1.19 | 74.5 / 70.3 = 1.06 | 63.2 / 52.2 = 1.21 |
 
 Outside CloverLeaf's own clock, which leaves out one of its two dumps, a run took 9.8 to 16.7 s before and 8.1 to 10.1 now, against 6.3 to 8.9 under `mpiexec`. We cannot explain why its clock showed 7 s more than `mpiexec`'s in two runs, and 7 s less in the other.
-In a profile of 200 steps on the Xeon, the tracers took 0.3% of the four cores, and the run 55.4 s against 55.2. Of those, 3.3 s came after the ranks had ended, for storing the files and bringing them back.
+Alone on four CPUs of the busy Xeon VM, where it had taken 1.16 and 1.28, it now took 70.9 / 73.3 = 0.97, 74.4 / 73.6 = 1.01 and 71.0 / 70.4 = 1.01.
+In a profile of 200 steps there, the tracers took 0.3% of the four cores, and the run 55.4 s against 55.2. Of those, 3.3 s came after the ranks had ended, for storing the files and bringing them back.
 
 ## What stands in the way
 
