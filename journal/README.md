@@ -257,6 +257,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [Public programs across hosts](public-programs-across-hosts.md)
 - [What the switch to processes broke on real clusters](real-clusters-after-the-switch.md)
 - [400 jobs of both kinds on separate hosts](separate-hosts.md)
+- [Where a fleet's time goes](where-the-time-goes.md)
 - [Running the fleet](fleet-run.md)
 - [Quick and slow tests](quick-and-slow-tests.md)
 - [A second look at the tests that were eased](eased-tests.md)

@@ -172,3 +172,24 @@ That is reasoning from the design, and no trial of 24 nodes. So the full run use
 
 **We found no cheap way to shorten a Python job's start.** Of about 440 ms of processor time for a worker and its rank, 290 are the rank's, mostly imports, and half of those are NumPy's. Dropping `importlib.metadata` from ranks and hashing the message library's sources once would save perhaps 35 ms, which is 0.2% of such a job.
 One template for a whole machine would save most of the 290. That is a change of design, which gains nothing where each worker has a core. Neither was made.
+
+## The same rehearsal, with those changes
+
+It ran on 448fd065, with the same workload and limits, and SeaweedFS on the three store hosts. **It was clean,** by a small margin. [Its table of times](where-the-time-goes.md) has each phase.
+
+| | before | after |
+| --- | --- | --- |
+| Late by Ebbtide's verdict | 4 | none |
+| The worst whole time, over the stated | 1.136 | 1.094 |
+| That job lost to its holds, s | 27, in 19 | 13, in 12 |
+| To its start; its other iterations; its final save | 19; 17; 7 | 21; 11; 3 |
+| A checkpoint, in the median, s | 3.7 | 1.3 |
+| Fast copies | 246 | 96 |
+
+The two changes were not run apart, and the machines were new ones. The holds' gain is from the spacing, and the final save's from the store. That job's saves now come about 60 s apart, and so a crash would cost it up to a minute of work.
+
+**The question for the full run** is whether that holds with 22 times the jobs: is any late, slow to start or wrong, and is any machine leaked, when they share one leader, one store and one wave?
+We expect a few of its 200 Python jobs to be late by Ebbtide's verdict, since the worst of nine had 3 s to spare. A few may also start late, since the last boot and a start of 21 s exceed the 105 s allowed.
+
+**SeaweedFS's one filer is the likeliest limit.** With its master it used about 0.45 of a core, which would scale to ten. But on one host a write cost the filer 3.3 ms at 67 a second, and 0.8 ms at 1,200, since waking up is most of the cost.
+At the latter cost, with deletions and slower cores, it needs 4 to 6 cores and 2 for the network's tunnel. So it gets a host of eight to itself. Several filers would need a shared database, which we had not rehearsed.
