@@ -9,7 +9,7 @@ resize            what resizes, iterations and checkpoints cost, on one host or 
 messages          the ranks' message library beside `mpiexec`
 programs          public MPI programs under faults; `programs.timing` times them beside `mpiexec`
 small_job         what a job that computes nothing costs
-sweeps            submitting and fetching a sweep, and a case of 100,000 files
+sweeps            submitting and fetching a sweep, a case of 100,000 files, and tiny runs
 policies          the policies' bills and lateness, simulated
 recovery          how long recovery takes after each kind of fault
 copies            what fast copies cost, and what a dead machine costs, on any cluster

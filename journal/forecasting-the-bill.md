@@ -49,6 +49,21 @@ The table is for the policy under which those bills were measured. Once a job wi
 The floor came out at 0.70, as in the bill. The forecast was 1.06, where [that policy billed](where-the-bill-goes.md#with-steering-by-load) 0.977. The likely reason is neither the simulator nor the blocks:
 [the host computes faster](baseline-and-the-slowest-core.md#what-no-run-can-show) when ranks sleep, which `clocked` cannot feel. So nothing was tuned to it.
 
+## The fleet on separate machines
+
+`python -m benchmarks.fleet.forecast` takes each job's median run under `mpiexec`, which was recorded on other VMs than [the billed run's](bill-on-separate-machines.md#the-whole-fleet). Those runs did not count waits, so we watched five of the solvers on two ranks for them.
+Nothing was changed in the forecast after seeing the result.
+
+| of packed `mpiexec` | forecast | from the fastest and the slowest runs | if all take 1.5 times as long, as on the billed machines | billed |
+| --- | --- | --- | --- | --- |
+| All twelve | 0.946 | 0.957, 0.949 | 0.928 | 0.940 |
+| The nine lenders | 0.897 | 0.912, 0.896 | 0.879 | 0.849 |
+
+The middle columns had 4 waits an iteration for the unwatched solvers, where the command has 3, and gave 0.951 and 0.900 for the median runs.
+
+The twelve agree better than they deserve. The forecast is too high for lenders, as on one host. It also says that `seismic` and `antenna` can lend, though both kept whole cores in the billed run, and it knows nothing of the two jobs that were late.
+The nine are forecast as a fleet of their own, whereas their bill is a part of the twelve's.
+
 ## Long records
 
 A month of `sacct` has 2.6 million of the simulator's seconds. Compressing time would inflate boots and rounding, which are a good part of what is asked about. So a fleet that spans over two hours is simulated in twelve windows
