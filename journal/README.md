@@ -78,6 +78,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [A worker's CPU for each block](worker-cpu.md)
 - [Forking ranks from a template](rank-templates.md)
 - [Traced file calls](traced-file-calls.md)
+- [Appends without a stop](appends-without-a-stop.md)
 
 ## Resizing a running job
 
@@ -260,6 +261,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [Where a fleet's time goes](where-the-time-goes.md)
 - [Running the fleet](fleet-run.md)
 - [Quick and slow tests](quick-and-slow-tests.md)
+- [Unsteady tests](unsteady-tests.md)
 - [A second look at the tests that were eased](eased-tests.md)
 - [Why the test of mpi4py's suite is slow under load](mpi4py-test-under-load.md)
 

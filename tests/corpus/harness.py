@@ -213,7 +213,7 @@ class Disturber:
         while not is_there(status := self._client.job(self._job)):
             if status.state == "failed":
                 raise JobError(status.error)
-            if status.save_trouble and may_be_refused:
+            if status.save_trouble and may_be_refused and "waits for its turn" not in status.save_trouble:
                 raise _RefusedError(status.save_trouble)
             if time.monotonic() > deadline:
                 self._client.cancel(self._job)

@@ -109,7 +109,9 @@ def run_jobs(cluster, client):
 
 @functools.cache
 def whole(kind, **params):
-    outcome = ebbtide.run(getattr(importlib.import_module(JOBS.stem), kind)(**params))
+    job = getattr(importlib.import_module(JOBS.stem), kind)
+    takes_a_class = hasattr(ebbtide, "run_for")  # up to b21e84fa, `run` took an object
+    outcome = ebbtide.run(job, **params) if takes_a_class else ebbtide.run(job(**params))
     return plain({name: getattr(outcome, name) for name in ("result", "outputs", "states", "digest")})
 
 

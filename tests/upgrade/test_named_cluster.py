@@ -6,7 +6,6 @@ and the checks that the older releases get on several copies are made here in tu
 
 import contextlib
 import fcntl
-import tempfile
 from pathlib import Path
 
 import pytest
@@ -17,7 +16,8 @@ from tests.upgrade import test_stored_cluster as checks
 
 @contextlib.contextmanager
 def only_copy(stored, folder):
-    with Path(tempfile.gettempdir(), f"ebbtide-{stored.path.name}.lock").open("w") as lock:
+    # Not in TMPDIR, since each process of the tests has its own.
+    with Path("/tmp", f"ebbtide-{stored.path.name}.lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with checks.unpack(stored, folder) as cluster:
             run_command("up", "-C", cluster.directory, cwd=folder)
