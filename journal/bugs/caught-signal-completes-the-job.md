@@ -31,6 +31,10 @@ Before, any earlier signal of that number from the rank excused a stranger's, wh
 **A wrong guess.** The first version took each signal with no sender for a stranger's. But a signal to a group that arrives amid a `fork` is given to the child with no `siginfo`.
 So a new process that the rank's own signal reaches may show the sender 0.
 
+**The rest of the rank** is killed too, or a pipeline would go on with half its input. SIGKILL makes no stop, so the tracer hears of it only after the kernel has closed the victim's pipes.
+A reader can write in that moment. The rollback undoes this everywhere but in an `--unsaved` file, and [the manual](../../docs/files.md#where-a-job-may-write) says so.
+`PTRACE_O_TRACEEXIT` might close the gap, but it adds a stop to every thread's end, and `ptrace(2)` does not promise it for SIGKILL. It was not tried.
+
 **Cost.** Each signal that a rank sends now stops twice, at the call and at the delivery, and so does `sigpending`. Nobody can steer a solver by a signal from outside.
 Once the worker has sent a rank in a namespace SIGXCPU for its limit, a stranger's SIGXCPU looks the same. An untraced rank shows no signals, so [no job runs without a tracer](untraced-rank-hides-a-caught-signal.md).
 

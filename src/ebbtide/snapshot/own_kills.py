@@ -222,6 +222,6 @@ class OwnKills:
         os.kill(pid, signal.SIGKILL)
 
     def _on_outside_kill(self, number: int) -> None:
-        """The tracer serves no call after this, so no file is changed."""
+        """The tracer serves no call after this. But SIGKILL has closed its victim's pipes a moment before."""
         self.outside_kill = self.outside_kill or -number
         self._kill_rank()
