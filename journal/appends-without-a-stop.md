@@ -32,6 +32,9 @@ The journal already has a way to say so: a shared map is told as a write of all 
 
 Our first test of the gate froze a tight loop 30 times, and passed with the gate taken out. The window is a few instructions, and freezes land in system calls. The test's program now lingers in that window, and fails without the gate.
 
+An independent tester (a model) then ran programs in C, Fortran and Python through 141 moves and 51 rollbacks, and every file equalled `mpiexec`'s. Amid their appends they sought back and truncated through other descriptors,
+reused numbers, forked, ran threads, renamed and removed their files, and shared one between ranks. A suspension, and a `put` over the open file, also left the right bytes. A quota was not tried.
+
 ## What it gains
 
 Microseconds a call, as the mean of 10,000 from C, in two runs on a busy Xeon VM with ext4:
