@@ -67,3 +67,14 @@ Rollbacks of eight, in the whole-system simulation at real speed, for a job that
 | 11 s | 60, 85 s | 4, 6 | 1, 3 |
 
 Two older tests caught faults in the first version. A job that a short pass had not reached sent its coordinator ahead, though its workers could have gone at once. And while the coordinator moved, the job was not listed as waiting, so the pool took its replacement for idle and bought another.
+
+**With real solvers at 8 times, rollbacks remain.** Each row is the same three seeds, with 90 s of work and a wave every 50 s. Each has one reference run of `mpiexec` of its own, so money and lateness compare poorly between rows.
+
+| | rollbacks | late of 18 | money |
+| --- | --- | --- | --- |
+| Before | 2, 1, 2 | 0 | 0.404, 0.395, 0.391 |
+| Six iterations for any move | 1, 1, 0 | 2 | 0.440, 0.417, 0.426 |
+| The coordinator goes ahead; this VM waited 35 to 80 CPU-seconds a run for its host, the others 20 at most | 1, 1, 2 | 6, and one at 1.10 | 0.486, 0.472, 0.486 |
+
+In the last row jobs that met no notice were slow too, but we did not separate the host's part from ours. None of the three rollbacks that we read there was the coordinator's. The workers had no slot until 3 to 7 real seconds were left, which is one to three iterations, and twice a save took the next boundary.
+A notice is 15 real seconds at that speed, while moves take their real time; at real speed the longest boot leaves 30 s. Still to try: let a granted move go before the notice's save when only one of them fits.

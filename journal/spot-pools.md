@@ -88,7 +88,8 @@ At full size, with 400 jobs for an hour and one seed each:
 Every answer was right, and the worst stretch was 1.074. **Money was 0.426 of packed `mpiexec` on demand, against a target of 0.40,** or 0.335 of whole machines for each job. No on-demand machine was bought, so the miss is all in the minutes, which were 1.217 of packed:
 0.10 for boots, 0.05 empty, and 0.28 idle beside waiting ranks. The target needs 1.14. We have no on-demand run of this mix, so the waves' own part is not known; in simulation it is 0.04 to 0.05.
 
-**One job rolled back once, and we do not know why,** since the run's logs were not kept. At that speed a notice is 15 real seconds, and the seed gives the first replacement a boot of 11. An agent's start and the move take real time too, so a move that missed its notice is the first suspect.
+**One job rolled back once.** Later runs showed [moves that missed their notice](spot-notices.md#a-move-that-misses-its-notice). They also bought no on-demand machine. A wave's overlap was at most 15 s of one machine, or 2% of a run of 90 s,
+and machines that were launched and given back while booting took up to 2%. The rest of the miss is cores idle beside waiting ranks, which the market does not change.
 
 ## Copies
 
