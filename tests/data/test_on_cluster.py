@@ -241,17 +241,20 @@ def test_a_job_that_has_not_completed_can_be_read(site, fate, tmp_path):
     client.cancel(job)
 
 
-def test_output_is_published_once_through_moves_and_a_crash(site):
+def test_output_is_published_once_through_moves_and_a_crash(site, tmp_path):
     client, params = site.client, {"path": site.field, "iterations": 120, "nap_s": 0.01}
-    job = client.submit(jobs.Smooth, params, workers=2, policy="fixed").id
+    job = client.submit(jobs.Smooth, params | {"until": str(tmp_path / "until")}, workers=2, policy="fixed").id
     for workers in (5, 1, 3):
         client.wait_scaled(job, client.scale(job, workers).key, 60)
-    for task in client.seats(job):
-        if task.role == "worker" and task.pid:
-            os.kill(task.pid, signal.SIGKILL)
-            break
-    assert client.wait(job, 120).rollbacks == 1
-    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0}))
+    # The workers of an earlier size may still be leaving, and the loss of one of those costs no rollback.
+    kind = "worker", "member"
+    pids = eventually(lambda: [task.pid for task in client.seats(job) if (task.role, task.state) == kind and task.pid])
+    os.kill(pids[0], signal.SIGKILL)
+    eventually(lambda: client.job(job).rollbacks)
+    (tmp_path / "until").touch()
+    status = client.wait(job, 120)
+    assert status.rollbacks == 1 and status.iteration >= 120
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0, "iterations": status.iteration}))
 
 
 def test_a_flipped_byte_in_any_object_of_a_completed_job_costs_nothing(site):
