@@ -233,6 +233,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [A job's environment and owner](submitters.md)
 - [A wall between a rank and its worker](isolating-jobs.md)
 - [A first use, from the docs alone](first-use.md)
+- [The new user's trial, repeated](a-second-new-user.md)
 - [`ebbtide run` beside `mpiexec`, in a user's habits](programs-tried-as-a-user.md)
 
 ## Simulating and replaying
@@ -247,6 +248,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 
 - [The seeded simulation, and whether its judge can fail](seeded-simulation.md)
 - [Judging the system from outside](audit-and-campaign.md)
+- [Fault campaigns on busy cores](campaigns-on-busy-cores.md)
 - [Checking clients' records against the manual](checking-clients-records.md)
 - [The first check of ranks as processes, under load](first-check-under-load.md)
 - [The check under load, with every job as processes](second-check-under-load.md)
@@ -270,6 +272,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [Layers, and what is passed in](layers.md)
 - [Splitting the controller's job and its commands](splitting-the-controller.md)
 - [Making the source smaller](source-size.md)
+- [Releasing 0.6.0](releasing-060.md)
 - [A few benchmark commands, and charts from a library](benchmark-commands.md)
 - [A manual of half the length](a-short-manual.md)
 - [What the README says of other tools](other-tools.md)
