@@ -36,3 +36,7 @@ and that showed only when the figure was printed for many runs. A run that passe
 
 A throwaway plugin noted each wait that used over 35% of its limit, and delayed every `scale`, `suspend` and `cancel` that a test makes by 1.5 s, to show jobs that end before their test has acted.
 It failed none of 2,496 tests of the commands, programs, stores and clouds. The narrowest margins were the forecast's, and 27 s of 55 for a job that crashes until it is given up (`test_like_a_script.py`), which stays as it is.
+
+Among the tests of data it found two whose jobs, of a few seconds, ended before the test's kill or suspension. Both now run until a file appears.
+Running one of them four times at once showed a third race, with no delay: after a shrink it killed the first worker in the list, which was still leaving, so nothing rolled back. It now kills a member, as do three helpers of other tests.
+A failure with "was replaced during the restore" came from outside: a new hard link to a library changes its `ctime`, and a restore that is under way is then tried again.

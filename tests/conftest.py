@@ -142,6 +142,12 @@ def eventually(look: Callable[[], T], timeout_s: float = 40.0) -> T:
     return found
 
 
+def worker_pid(client: "Client", job: str) -> int | None:
+    """That of a member, if there is one. The loss of a worker that is still leaving costs no rollback."""
+    workers = [task for task in client.seats(job) if task.role == "worker"]
+    return min(workers, key=lambda task: task.state != "member").pid
+
+
 def found_under(folder: Path, pattern: str) -> list[Path]:
     """The paths whose last parts match. Unlike `rglob`, this does not fail on a folder that is deleted meanwhile."""
     paths = (Path(parent, name) for parent, folders, files in os.walk(folder) for name in [*folders, *files])

@@ -295,9 +295,9 @@ def test_what_is_damaged_in_every_copy_at_the_end_is_named_and_costs_nothing_els
     assert client.digest(again) == local.digest
 
 
-def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site):
+def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site, tmp_path):
     client, params = site.client, {"path": site.field, "iterations": 60, "nap_s": 0.01}
-    job = client.submit(jobs.Smooth, params, workers=2).id
+    job = client.submit(jobs.Smooth, params | {"until": str(tmp_path / "until")}, workers=2).id
     eventually(lambda: client.job(job).saved)
     client.suspend(job)
     saved = eventually(lambda: (status := client.job(job)).state == "suspended" and status).saved
@@ -305,11 +305,12 @@ def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site):
     for path in victims:
         flip(path)
     eventually(lambda: not found_under(site.folder / "cluster/services", "disk/jobs/*/code"))
+    (tmp_path / "until").touch()
     client.resume(job)
     status = client.wait(job, 120)
     assert (len(victims), status.state, status.rollbacks) == (3, "completed", 0)
     assert any(f"from iteration {saved} " in line.text for line in client.logs(job))
-    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0}))
+    assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0, "iterations": status.iteration}))
 
 
 @pytest.mark.parametrize("victim", ["index", "piece"])

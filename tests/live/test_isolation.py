@@ -20,7 +20,7 @@ from ebbtide.job.spec import JobSpec, Limits, Program
 from ebbtide.protocol import api
 from ebbtide.store.bundle import INDEX_MEMBER
 from tests.cloud.hosts import open_site
-from tests.conftest import eventually, found_under, quick_cluster
+from tests.conftest import eventually, found_under, quick_cluster, worker_pid
 from tests.launcher.rig import BIN, SEAMS, build
 
 PATIENCE_S = 200
@@ -155,7 +155,7 @@ def disturb(client, job):
     eventually(lambda: client.job(job).saved or client.job(job).error, PATIENCE_S)
     assert client.scale(job, 1).state != "refused", client.job(job).error
     eventually(lambda: client.resizes(job), PATIENCE_S)
-    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
+    os.kill(worker_pid(client, job), signal.SIGKILL)
     eventually(lambda: client.job(job).rollbacks and client.job(job).state == "running", PATIENCE_S)
     client.suspend(job)
     eventually(lambda: client.job(job).state == "suspended", PATIENCE_S)

@@ -7,7 +7,7 @@ import signal
 import pytest
 
 from ebbtide.client import Client, ClientError, RefusedError
-from tests.conftest import eventually, run_command
+from tests.conftest import eventually, run_command, worker_pid
 from tests.job.test_shipping import write
 
 KEY = "API_TOKEN=d41d8cd98f00b204e9800998ecf8427e\n"
@@ -60,7 +60,7 @@ def log_of(client, job):
 
 
 def kill_a_worker(client, job):
-    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
+    os.kill(worker_pid(client, job), signal.SIGKILL)
 
 
 @pytest.mark.parametrize("folders", ["one", "each"])

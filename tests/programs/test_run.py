@@ -21,7 +21,7 @@ from ebbtide.cli.stop_signals import StopSignals
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
 from ebbtide.snapshot.stand_in import KEPT_FOLDER
-from tests.conftest import eventually, quick_cluster
+from tests.conftest import eventually, quick_cluster, worker_pid
 from tests.launcher.rig import BIN
 from tests.programs import drawn_links
 
@@ -75,7 +75,7 @@ def until_printed(client, job, text):
 
 
 def kill_a_worker(client, job):
-    os.kill(next(task.pid for task in client.seats(job) if task.role == "worker"), signal.SIGKILL)
+    os.kill(worker_pid(client, job), signal.SIGKILL)
     eventually(lambda: client.job(job).rollbacks, PATIENCE_S)
 
 
