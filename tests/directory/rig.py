@@ -52,7 +52,7 @@ class Calls:
         path = self._whole(name)
         event = None
         if flags & os.O_CREAT and not os.path.lexists(path):
-            event = Create(path)
+            event = Create(path, empties=bool(flags & os.O_TRUNC and not flags & os.O_EXCL))
         elif os.path.isfile(path) and flags & os.O_TRUNC:
             event = Write(path, path, 0, END)
         if event is None:

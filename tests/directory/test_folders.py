@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from ebbtide.directory.errors import CannotKeepFiles
-from tests.directory.rig import Job
+from tests.directory.rig import ANEW, APPEND, Job
 
 BOTH_COMMANDS = r"(?s)(?=.*`ebbtide resume job --folders each`)(?=.*`ebbtide resume job --folders one`)"
 
@@ -42,6 +42,41 @@ def test_blocks_may_append_to_one_log_but_not_use_it_as_a_scratch_file(tmp_path,
     assert job.ranks[0].read("log") == b"0120"
     with pytest.raises(CannotKeepFiles, match="both write 'log'"):
         then(job.ranks[0])
+
+
+def test_blocks_that_each_begin_a_log_anew_stop_though_it_is_still_empty(tmp_path):
+    job = python_job(tmp_path)
+    os.close(job.ranks[0].open("log", ANEW))
+    with pytest.raises(CannotKeepFiles, match="blocks 0 and 1 both write 'log'"):
+        job.ranks[1].open("log", ANEW)
+
+
+@pytest.mark.parametrize("name", ["missing", "table"])
+@pytest.mark.parametrize("flags", [ANEW, APPEND], ids=["anew", "to append"])
+def test_a_block_whose_open_is_slow_does_not_silently_empty_what_another_has_written(tmp_path, name, flags):
+    slow, quick = (job := python_job(tmp_path)).ranks[0], job.ranks[1]
+
+    def after_the_other(event, run):
+        end_call = slow.files.before(event)
+        os.close(quick.open(name, flags))
+        quick.append(name, b"1")
+        os.close(run())
+        end_call(0)
+
+    slow._call = after_the_other
+    with pytest.raises(CannotKeepFiles, match=f"blocks 0 and 1 both write '{name}'"):
+        slow.open(name, ANEW)
+
+
+def test_one_block_may_begin_a_log_for_all_and_an_open_that_fails_writes_nothing(tmp_path):
+    job = python_job(tmp_path)
+    with pytest.raises(FileNotFoundError):
+        job.ranks[1].open("out/log", ANEW)
+    job.ranks[0].mkdir("out")
+    os.close(job.ranks[0].open("out/log", ANEW))
+    for rank in 2, 1, 0:
+        job.ranks[rank].append("out/log", b"%d" % rank)
+    assert job.ranks[0].read("out/log") == b"210"
 
 
 def test_a_block_may_open_read_and_remove_what_only_another_has_written(tmp_path):

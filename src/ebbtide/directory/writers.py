@@ -34,6 +34,12 @@ class Writers:
     def before(self, event: FileEvent) -> list[Callable[[int], None]]:
         """Returns what is to be done with the call's result."""
         match event:
+            case Create(path, empties=True):  # a write, since another block may make and fill the file first
+                self._noted.discard(path)
+                self._note(path)
+                self._noted.discard(path)  # another block may remove the note before the file is there
+                self._check(path)
+                return [partial(self._after_emptying, path)]
             case Create(path) | Write(path, _, 0, 0):  # an open, before which another block may have removed the note
                 self._noted.discard(path)
             case Write(path, _, start, end, append, unlinked=False) if start < end:
@@ -42,6 +48,8 @@ class Writers:
                 self._note(path)
                 if not append:
                     self._check(path)
+                    if (start, end) == (0, END):
+                        return [partial(self._after_emptying, path)]
             case Rename(old, new):
                 self._check(old)
                 self._noted.discard(new)
@@ -52,6 +60,13 @@ class Writers:
                 self._check(path)
                 return [partial(self._forget, path)]
         return []
+
+    def _after_emptying(self, path: str, result: int) -> None:
+        """Another block may have appended to the file between the check and the call."""
+        if result < 0:
+            self._forget(path, result)
+        else:
+            self._check(path)
 
     def _forget(self, path: str, result: int) -> None:
         """A name that is gone is free for any block, and a job that makes millions leaves no note of each."""

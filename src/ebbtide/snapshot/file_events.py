@@ -27,6 +27,7 @@ class Create(Struct, frozen=True):
     path: str
     folder: bool = False
     link_to: str | None = None  # for a hard link, the file's present name
+    empties: bool = False  # by O_TRUNC, if another rank makes the file before the call runs
 
 
 class Remove(Struct, frozen=True):
