@@ -5,8 +5,9 @@ from contextlib import suppress
 
 import pytest
 
+from ebbtide.snapshot.file_events import Create
 from ebbtide.store.trees import PIECE_BYTES
-from tests.directory.rig import Job, contents
+from tests.directory.rig import ANEW, Job, contents
 
 
 def fail_to_replace(rank):
@@ -39,6 +40,30 @@ def test_a_file_has_only_the_links_that_the_job_gave_it_and_is_still_saved_as_it
     finish()
     job.restart()
     assert contents(job.ranks[0].cwd) == before
+
+
+@pytest.mark.parametrize("mode", ["shared", "private"])
+@pytest.mark.parametrize("case", ["rename", "rename of the folder", "link"])
+def test_a_file_is_saved_as_it_was_though_an_open_that_found_its_new_name_missing_empties_it(tmp_path, mode, case):
+    change, name, _ = CHANGES[case]
+    rank = (job := Job(tmp_path, mode)).ranks[0]
+    rank.mkdir("d")
+    rank.write("d/a", b"saved")
+    finish, opener = job.mark(), job.ranks[mode == "shared"]  # another rank, or another thread
+    end_open = opener.files.before(Create(path := f"{rank.cwd}/{name}", empties=True))
+
+    def with_the_open_before_it_returns(event, run):
+        end_call = rank.files.before(event)
+        run()
+        os.close(os.open(path, ANEW))
+        end_call(0)
+
+    rank._call = with_the_open_before_it_returns
+    change(rank)
+    end_open(0)
+    finish()
+    job.restart()
+    assert job.ranks[0].read("d/a") == b"saved"
 
 
 def test_a_new_file_with_the_number_and_size_of_a_saved_one_is_not_taken_for_it(tmp_path):
