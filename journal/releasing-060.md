@@ -36,5 +36,4 @@ The lock against this lay in `TMPDIR`, which each process of the tests has to it
 
 **Sixteen jobs of the corpus were left undisturbed.** They had waited over 10 s for a turn at the store, and the harness took that line of `status` for a refused snapshot. It now waits on, and they were right.
 
-**`file_emptied_by_c` once completed with no flag,** where it should stop and ask for `--folders`. In a second run it stopped. Each of its blocks opens one file with `"w"` in the constructor.
-We infer that blocks which all find the file missing each count as making it, and so none as overwriting it. The file is empty then, so nothing is lost. That run's answer was not compared.
+**`file_emptied_by_c` once completed with no flag,** where it should stop and ask for `--folders`. That showed [two faults](races-with-an-open.md), which are fixed.

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import pytest
 
-from ebbtide.snapshot.file_events import Create
+from ebbtide.snapshot.file_events import Create, Rename
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory.rig import ANEW, Job, contents
 
@@ -64,6 +64,15 @@ def test_a_file_is_saved_as_it_was_though_an_open_that_found_its_new_name_missin
     finish()
     job.restart()
     assert job.ranks[0].read("d/a") == b"saved"
+
+
+def test_both_files_of_an_exchange_are_copied_before_it(tmp_path):
+    rank = (job := Job(tmp_path)).ranks[0]
+    for name in "ab":
+        rank.write(name, name.encode())
+    job.save()
+    rank.files.before(Rename(f"{rank.cwd}/a", f"{rank.cwd}/b", exchange=True))
+    assert sorted(piece.read_bytes() for piece in tmp_path.rglob("piece.*")) == [b"a", b"b"]
 
 
 def test_a_new_file_with_the_number_and_size_of_a_saved_one_is_not_taken_for_it(tmp_path):

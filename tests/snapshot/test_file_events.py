@@ -104,7 +104,7 @@ CALLS = {
     '"rename", b"t", b"../tmp/t"': "Remove t",
     '"symlink", b"f", b"t"': "Create t",
     '"renameat", d, b"s", HERE, b"s"': "Rename d/s s",
-    '"renameat2", HERE, b"s", HERE, b"t", 2': "Rename s t",
+    '"renameat2", HERE, b"s", HERE, b"t", 2': "Rename s t exchange",
     '"unlink", b"l"': "Remove l",
     '"rmdir", b"e"': "Remove e",
     '"unlinkat", d, b"p"': "Remove d/p",

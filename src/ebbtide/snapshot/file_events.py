@@ -41,6 +41,7 @@ class Rename(Struct, frozen=True):
 
     old: str
     new: str
+    exchange: bool = False
 
 
 class Write(Struct, frozen=True):
