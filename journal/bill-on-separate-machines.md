@@ -138,6 +138,22 @@ The bill is 1.3 times the limit. Of the ten jobs that began together, half had e
 | `groundwater` | 1.25 | 1.105 | 1.13 | 1.10; 1.44 |
 | `antenna` | 1.05 | 0.97 | 1.08 | 1.07; 1.03 |
 
-The slower computing may be the machines' drift, or copies passing through the caches; this run cannot tell. The rest is ours and the tunnels'. `groundwater`'s machine kept `antenna`'s copies throughout.
+We took the slower computing for the machines' drift, or for copies passing through the caches. It was neither; see below. The rest is ours and the tunnels'. `groundwater`'s machine kept `antenna`'s copies throughout.
 `seismic` spent 30 minutes on a VM that was half as fast for it as the one to which it then moved, since the first machine is a job's yardstick.
-Two later changes aim at this and are unmeasured here: keeping copies off whole cores, and [spacing a tight job's copies](coded-copies.md).
+
+## What the tight jobs lost
+
+We ran the three beside one lender, on four VMs, and read from the kernel who had run and who had waited for a CPU. There were two causes.
+
+**Ranks slept in waits of over 20 ms,** and [came back to slower caches](polling-and-sleeping.md#the-same-fault-a-second-time). That is `seismic`'s slower computing.
+
+**The spacing of copies had never applied to them.** [It was built](coded-copies.md) for jobs that wait every 4 ms, which is the policy's meaning of tight. These wait every 5 to 40 ms, and keep whole cores for lack of slack. So each sent
+400 MB twice a minute. Their ranks were kept from their CPUs for 14 to 16% of a core in all, or 24% on a machine that also kept another's copies. About 4% of that is the VM's own daemons, which `mpiexec` meets too.
+
+| how to know what a copy costs | verdict |
+| --- | --- |
+| The ranks' time in the kernel's queues, summed | An upper bound: about 3 s a copy. Most of it falls into waits that the ranks have anyway, and for a wide job it would count one pause 120 times. |
+| The copy's whole duration | 2 to 3 s. On a slow link it would space copies that cost nothing. |
+| **The rounds' overhead beyond the usual,** for any job on whole cores that waits ten times a second | 0.5 to 1.3 s a copy, and steady from one to the next. Chosen. |
+
+So copies had cost 2 to 4%, and now come 35 to 60 s apart. The same measure was needed for [jobs with sixteen ranks on a core](separate-hosts.md), and one class now serves both.
