@@ -157,3 +157,39 @@ We ran the three beside one lender, on four VMs, and read from the kernel who ha
 | **The rounds' overhead beyond the usual,** for any job on whole cores that waits ten times a second | 0.5 to 1.3 s a copy, and steady from one to the next. Chosen. |
 
 So copies had cost 2 to 4%, and now come 35 to 60 s apart. The same measure was needed for [jobs with sixteen ranks on a core](separate-hosts.md), and one class now serves both.
+
+## The fleet again
+
+One run of 448fd065, with both changes, on twelve other VMs, for 47 minutes. Every answer was right. **It billed more than the first, and six jobs were late.**
+
+| | first run | this run | by the samples before; after | target |
+| --- | --- | --- | --- | --- |
+| Machine-minutes | 399 | 378 | | |
+| All twelve, over packed `mpiexec` | 0.940 | **0.980** | 1.012; 0.954 | 0.85 |
+| The nine lenders | 0.849 | **0.934** | 0.975; 0.903 | 0.80 |
+| Lenders' stretches | 0.92 to 1.06 | **1.02 to 1.17; four late** | eight late; two | none over 1.10 |
+| Lenders' estimates, over `mpiexec`'s time | 0.93 to 1.07 | **1.03 to 1.16** | | within 5% |
+| `seismic`: stretch; computing | 1.25; 1.17 | **1.102;** 0.99 | 0.98; 1.27 | |
+| `groundwater` | 1.25; 1.105 | **1.18;** 1.07 | 1.26; 1.11 | |
+| `antenna` | 1.05; 0.97 | 1.01; 1.00 | 1.05; 0.98 | |
+
+**The tight jobs gained what was aimed at, and that is not enough.** `seismic` computes as fast as under `mpiexec` now, and the three average 1.10 where they had 1.18. By their own clocks they took 1.09 to 1.11.
+In a look of 100 s, their ranks were kept from their CPUs for 16 to 20% of a core in all, and the hypervisor took 5 to 15% more. Their machines still sent 11 to 22 MB/s, for copies and for saves.
+A save's second step is not counted in a job's standstill, and the gap between saves still follows one worker's processor time. Both could be mended, for about 1%.
+
+**The lenders' own computing took 5 to 13% longer than in the samples,** and the estimate of the fixed-size time followed it. So they seemed to take 0.93 to 1.02 of that time, and all four late ones were shown as on time.
+That is the worst kind of miss for the deadline, and the first run had hidden it. We do not know the cause:
+
+| cause | for | against |
+| --- | --- | --- |
+| The machines were slower during the run than around it | The second sample over the first was 0.77 to 1.6, and 3.9 on one VM | The computing is over 1.00 for all nine, by either sample |
+| A VM's cores are threads that share a core or a cache, so a rank's waits were never free | The two jobs that were late by both samples are of one solver. Sleeping ranks [compute more slowly](polling-and-sleeping.md#the-same-fault-a-second-time) on these VMs | The first run had the same sharing, and estimates near 1.00 |
+| The two changes | They came between the runs | One touches only ranks on whole cores, and the other only makes fewer copies |
+
+| what could be done | verdict |
+| --- | --- |
+| Doubt the estimate by 10% more while a job shares | By arithmetic it would have kept all nine on time. But they ran at about their estimates already, so they would have to beat `mpiexec` on machines that are full. It costs much of the saving wherever the estimate is right, as in the first run. Not built. |
+| Now and then, give a sharing job whole cores on one machine for some iterations, and compare | It measures just this error, as the first half minute cannot once the job has moved. It needs a spare machine for each forty jobs or so. **This is what we would build next.** |
+| `--reference-time` | It exists, and removes the estimate. But a job that cannot keep pace on shared cores then saves nothing. |
+
+So on rented VMs the saving is 2 to 6% for this fleet, and the deadline is not yet kept. Two runs do not tell which is usual.

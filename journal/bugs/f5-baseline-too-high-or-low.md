@@ -30,4 +30,6 @@ for any job. In return, a neighbour that slows the blocks and not the probe is a
 A process of no job is still believed, since the model's input is then the same as for work that grows. The baseline is also up to a fifth too low on a host that computes faster while the pool leaves cores idle, and up to 32% on one that steals time,
 and it was up to 16% too high for jobs that were spread over uneven rented machines.
 
+In [the rented fleet's second run](../bill-on-separate-machines.md#the-fleet-again) it was 3 to 16% too high for all nine jobs that shared cores, since they computed more slowly. Four were late, and shown as on time.
+
 **Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_shared_cores.py` in `tests/autoscale`, `tests/runtime/test_meter.py`, and for the open parts `tests/known_issues/test_pool.py`.

@@ -309,6 +309,7 @@ def test_a_job_resumes_with_its_code_input_and_oldest_image_damaged(site, tmp_pa
     client.resume(job)
     status = client.wait(job, 120)
     assert (len(victims), status.state, status.rollbacks) == (3, "completed", 0)
+    assert status.iteration == max(60, saved + 1)
     assert any(f"from iteration {saved} " in line.text for line in client.logs(job))
     assert_as_local(client, job, ebbtide.run(jobs.Smooth, **params | {"nap_s": 0, "iterations": status.iteration}))
 

@@ -74,6 +74,7 @@ async def test_a_freeze_awaits_the_end_of_a_child_that_is_killed_once_it_is_held
         await run.until_printed()
         await run.rank.freeze()
         [child] = set(run.rank.pids()) - {run.rank.pid}
+        run.rank._tree.own_kills.expect(child)  # as the parent's call would. A stranger's kill ends the whole rank
         os.kill(child, signal.SIGKILL)
         await run.move()
         assert await run.finish() == "137"
