@@ -193,3 +193,26 @@ We expect a few of its 200 Python jobs to be late by Ebbtide's verdict, since th
 
 **SeaweedFS's one filer is the likeliest limit.** With its master it used about 0.45 of a core, which would scale to ten. But on one host a write cost the filer 3.3 ms at 67 a second, and 0.8 ms at 1,200, since waking up is most of the cost.
 At the latter cost, with deletions and slower cores, it needs 4 to 6 cores and 2 for the network's tunnel. So it gets a host of eight to itself. Several filers would need a shared database, which we had not rehearsed.
+
+## 201 jobs on 491 machines
+
+We asked for 988 VMs, and were refused any number over 500. So the run has half of the full size: 491 machines, three hosts for etcd, five for SeaweedFS and one for the controllers. It ran once, on daaa513c, with one rank a worker.
+The jobs sleep, and their agents report that as load, so **no bill follows from it.** [The tables of its time](where-the-time-goes.md) have an entry of their own.
+
+| | target | measured |
+| --- | --- | --- |
+| Right answers | all | 201 of 201 |
+| The audit, of 3.0 million lines | clean | clean |
+| Machines | none leaked | 474 at most, and none left; none outlived its use by over 7.3 s |
+| 23 machines reclaimed with notice, and the leader killed amid that | no rollback | none from either |
+| Late by the yardstick, which leaves out starts and ends | none | **3,** at up to 1.105 |
+| Late by Ebbtide's own verdict | none | **30:** 27 of the 100 Python jobs, and 3 of the 101 programs. The worst took 1.18 times its stated time. |
+| Starts later than the yardstick allows | none | **28** |
+| Rollbacks with no fault | none | **2,** of one job |
+| The allocator's slowest pass; `status` at p99 | 0.25 s; 0.5 s | 0.07 s; 0.07 s |
+
+**So it was not clean.** We had expected a few late jobs, and there were thirty. The rehearsal's Python jobs had lost 34 s in the mean, and these lost 48, of the 54 allowed. The hypervisor took 5% of the cores' time, against 1.7%,
+and every part of their loss grew. A rehearsal that is clean by 3 s says little of a run with eleven times the jobs. The filer, which we had feared, was never short of cores in the mean.
+
+**The two rollbacks** were of a program of 80 ranks, a minute before its end. The controller judged one machine's link too slow to move its ranks through, and went back to a fast copy without them. We do not know whether the link was slow.
+The new attempt was then placed on that same machine, and 2 s later given room elsewhere, so the same rule rolled it back again. That cost 31 s, and made the job late. The second rollback is a fault of ours, and is [not mended](bugs/p8-jobs-end-late.md).

@@ -18,8 +18,8 @@ Steering by load at first gave up two promises, on dear shared cores and on neig
 A solver with eight blocks a core that waits 200 times an iteration takes 1.37 times its baseline even at fixed size. Jobs with
 long serial phases lose time beside others. On uneven machines [one took 1.14 times `mpiexec`'s time](../uneven-machines.md#on-twelve-machines).
 
-On rented machines, [two of three tight jobs took 1.25 times `mpiexec`'s time](../bill-on-separate-machines.md#the-whole-fleet), on whole cores.
+On rented machines, [two of three tight jobs took 1.10 and 1.18 times `mpiexec`'s time](../bill-on-separate-machines.md#the-fleet-again), on whole cores, and four of nine that shared cores took 1.12 to 1.17.
 
-Short jobs also end late [when hundreds start at once](../separate-hosts.md#199-jobs-on-485-machines). And where other programs take half of a host's processors, a job that shares can get far less than it needs.
+Short jobs also end late [when hundreds start at once](../separate-hosts.md#201-jobs-on-491-machines). In that run a job that rolled back to leave a slow link was restarted behind the same link, and so rolled back twice. That part has no test. And where other programs take half of a host's processors, a job that shares can get far less than it needs.
 
 **Tests.** `tests/scheduler/test_allocator.py` for the idle machines, and `tests/known_issues/test_pool.py`.
