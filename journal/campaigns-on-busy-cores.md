@@ -27,4 +27,17 @@ Each had `--faults 300` and six cores of a host with a load of 100 to 220. No an
 
 No demand, limit or job has changed. A model that had not written them read the changes, and judged each as strict.
 
-**Still open.** No mode has passed on six busy cores. The plain and `--large` modes were not run to their end after their changes.
+No mode has passed on six busy cores.
+
+## The final runs, on more cores
+
+Each ran once, with `--faults 300`. The last three shared their host with other checks, at a load of 150 to 315.
+
+| seed | options | code | cores | faults | jobs checked | minutes | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `--sharing --embedded` | 2cf0d909 | 12 | 332 | | | **passed,** after the three failed runs of this seed above. |
+| 2 | | 9f67c8e7 | 8 | 324 | 23 | 9 | **passed** |
+| 3 | `--large` | 9f67c8e7 | 8 | 349 | 19 | 12 | **failed:** no fault struck a Python job in a later wave. No answer was wrong, and the audit had no complaint. |
+| 4 | `--embedded` | 9f67c8e7 | 8 | 237 | 13 | 5 | **ended** by hand when time ran out. No answer was wrong until then, but it was not audited. |
+
+**Still open.** `--large` has not passed on this code, and the cause of its miss was not traced. The lane that aims at transfers reaches a later wave only by chance, when it skips some blocks, and does not go on until it has struck one.

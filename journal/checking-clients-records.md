@@ -75,3 +75,16 @@ Two more alarms were the checker's own:
 Some checks are seldom reached, so read the counts of `check -v`. A rollback to a fast copy needs few, single faults, as with `--faults machines --gap 50 --heavy 0.6`.
 Coded copies need `--slots 1 --quota 24 --heavy-workers 9`.
 The checks of a notice need waves alone, as with `--faults waves --gap 25 --steer 0.3`.
+
+## The final runs
+
+Each ran once on 9f67c8e7, on four cores, beside two campaigns.
+
+| seed | what it stresses | jobs | requests | faults | broken checks |
+| --- | --- | --- | --- | --- | --- |
+| 11 | Two controllers, blackouts and `down` | 33 | 3,466 | 48 | 0 of 138 |
+| 12 | Replicated stores, old and empty disks, cuts | 19 | 2,132 | 52 | 0 of 130 |
+| 21 | `batch`, resumes, the user's edits, shared environments | 36 | 3,928 | 37 | 0 of 148 |
+| 37 | Waves of spot notices alone | 26 | 2,970 | 2 | 0 of 140 |
+
+The last had only two waves, which gave five cases of a notice that must drain a machine. No run made a fast copy that would outlast several machines.

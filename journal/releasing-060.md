@@ -37,3 +37,17 @@ The lock against this lay in `TMPDIR`, which each process of the tests has to it
 **Sixteen jobs of the corpus were left undisturbed.** They had waited over 10 s for a turn at the store, and the harness took that line of `status` for a refused snapshot. It now waits on, and they were right.
 
 **`file_emptied_by_c` once completed with no flag,** where it should stop and ask for `--folders`. That showed [two faults](races-with-an-open.md), which are fixed.
+
+## The final checks
+
+Each ran once on 9f67c8e7. They shared eight cores of a busy host, and had six minutes.
+
+| check | outcome |
+| --- | --- |
+| An install from a git URL | It gave version 0.6.0. |
+| `ebbtide demo` on that install | The same bits as `mpiexec`, after one rollback. It took 0.92 of the time and 0.70 of the bill, but the host's load blurs both. |
+| Fifteen programs with awkward habits | Ten were right. Time ran out before the other five ended. |
+| `tests/upgrade` | 92 passed and none failed. Time ran out before the rest. |
+| A cluster and suspended ranks of a9427516 | Not reached |
+
+The final runs of [the clients' records](checking-clients-records.md) and [the campaigns](campaigns-on-busy-cores.md) are in their own entries.
