@@ -40,4 +40,4 @@ Each ran once, with `--faults 300`. The last three shared their host with other 
 | 3 | `--large` | 9f67c8e7 | 8 | 349 | 19 | 12 | **failed:** no fault struck a Python job in a later wave. No answer was wrong, and the audit had no complaint. |
 | 4 | `--embedded` | 9f67c8e7 | 8 | 237 | 13 | 5 | **ended** by hand when time ran out. No answer was wrong until then, but it was not audited. |
 
-**Still open.** `--large` has not passed on this code, and the cause of its miss was not traced. The lane that aims at transfers reaches a later wave only by chance, when it skips some blocks, and does not go on until it has struck one.
+**Still open.** `--large` has not passed on this code, although it had 52 later waves, of 126 s in all. The lane that aims at transfers reaches one only by chance, when it skips some blocks, and does not go on until it has struck one. That is the likely cause, but no change was tried.
