@@ -25,7 +25,7 @@ An interrupt costs about 20 µs on this VM. On a busy host, periods of 100, 50 a
 The cause of that last figure was not traced. So the factor is measured after the period is set, and the measured one is used.
 
 There are three mixes: `solvers` (the fleet's solvers and LAMMPS), `clocked` and `held-out`. Each has Python jobs with three blocks a worker, programs with one rank a
-core, a tight job, and a job that arrives late. `held-out` has run only under `mpiexec`, where its floor was 0.65. Nothing may be tuned on it.
+core, a tight job, and a job that arrives late. `held-out` had a floor of 0.65 under `mpiexec`, and has since [run once](where-the-bill-goes.md#the-held-out-mix). Nothing may be tuned on it.
 
 The first drafts had floors of 0.71 and 0.74, where 0.65 to 0.70 was wanted. We gave a solver with a serial phase more workers, and lengthened the clocked serial phases.
 That was done once, before any policy had been changed, and gave 0.67 and 0.707.

@@ -76,5 +76,26 @@ Two older tests caught faults in the first version. A job that a short pass had 
 | Six iterations for any move | 1, 1, 0 | 2 | 0.440, 0.417, 0.426 |
 | The coordinator goes ahead; this VM waited 35 to 80 CPU-seconds a run for its host, the others 20 at most | 1, 1, 2 | 6, and one at 1.10 | 0.486, 0.472, 0.486 |
 
-In the last row jobs that met no notice were slow too, but we did not separate the host's part from ours. None of the three rollbacks that we read there was the coordinator's. The workers had no slot until 3 to 7 real seconds were left, which is one to three iterations, and twice a save took the next boundary.
+In the last row jobs that met no notice were slow too, and [a quiet host](#side-by-side) did not repeat that. None of the three rollbacks that we read there was the coordinator's. The workers had no slot until 3 to 7 real seconds were left, which is one to three iterations, and twice a save took the next boundary.
 A notice is 15 real seconds at that speed, while moves take their real time; at real speed the longest boot leaves 30 s. Still to try: let a granted move go before the notice's save when only one of them fits.
+
+## Side by side
+
+That last row could have been a regression, from these changes, from longer polling or from the new spacing of saves. So the commit before all three (77391f68) and one after them (daaa513c) ran in turn on one quiet VM with 32 AMD cores,
+with the same three seeds and the same two runs of `mpiexec`. This is the fleet's run of `python -m benchmarks.bill fewer-solvers --spot --seconds 90 --every-s 400 --seed N`. Each run lost two machines, and every answer was right.
+
+| seeds 0, 1, 2 | before | after |
+| --- | --- | --- |
+| Money (target 0.40) | **0.458, 0.468, 0.427** | **0.437, 0.412, 0.442** |
+| Worst stretch | 1.081, **1.137,** 1.032 | 1.074, 0.964, 1.032 |
+| Late, of 18 | **1** | 0 |
+| Rollbacks | 1, 1, 2 | 0, 1, 2 |
+| Machines launched | 8, 8, 8 | 9, 9, 9 |
+| Booting, of the packed bill | 0.136, 0.128, 0.127 | 0.150, 0.140, 0.142 |
+| Ranks in the kernel | 0.028, 0.012, 0.020 | 0.046, 0.054, 0.049 |
+| Idle beside waiting ranks | 0.272, 0.342, 0.260 | 0.209, 0.177, 0.186 |
+| CPU-seconds that the VM waited for its host | 8, 2, 1 | 6, 0, 11 |
+
+**No regression shows, and no gain is proved:** the later median lies inside the earlier range, and three rollbacks against four say nothing. The old commit did not repeat its own 0.40, so the rows of the table above do not compare.
+Two differences are steady: one more launch, which we did not trace, and more time in the kernel, probably from the longer polling.
+Jobs that never moved often took 0.87 to 0.95 of their references, so those were slow, which flatters both columns alike.

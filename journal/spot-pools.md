@@ -89,7 +89,7 @@ Every answer was right, and the worst stretch was 1.074. **Money was 0.426 of pa
 0.10 for boots, 0.05 empty, and 0.28 idle beside waiting ranks. The target needs 1.14. We have no on-demand run of this mix, so the waves' own part is not known; in simulation it is 0.04 to 0.05.
 
 **One job rolled back once.** Later runs showed [moves that missed their notice](spot-notices.md#a-move-that-misses-its-notice). They also bought no on-demand machine. A wave's overlap was at most 15 s of one machine, or 2% of a run of 90 s,
-and machines that were launched and given back while booting took up to 2%. The rest of the miss is cores idle beside waiting ranks, which the market does not change.
+and machines that were launched and given back while booting took up to 2%. The rest of the miss is cores idle beside waiting ranks, which the market does not change. [Three later runs](spot-notices.md#side-by-side) of 90 s cost 0.41 to 0.44.
 
 ## Copies
 

@@ -118,3 +118,29 @@ We quote the second, since Ebbtide's own estimates were 0.90 to 0.95 of it, as u
 The jobs were a fifth shorter than planned, which leaves less time after their reserves have ended.
 
 `python -m benchmarks.bill.forecast solvers --seconds 200 --keep DIR` forecast 1.04 from the first reference. That is within 0.01 of the second row, and 0.16 from the first, so this run cannot settle whether the forecast meets its target.
+
+## The held-out mix
+
+`held-out` had never run under Ebbtide. It ran once at daaa513c, and then `solvers` did, each for 225 s on a quiet VM with 32 AMD cores. **These are single measurements.** Every answer was right, and nothing was changed afterwards.
+`python -m benchmarks.bill.forecast` made the first runs under `mpiexec` and its forecast, and the bill then took those as its first reference.
+
+| | `held-out` | `solvers` |
+| --- | --- | --- |
+| **Billed** (target 0.80), against the mean of both references | **0.953** | **0.976** |
+| Against the first alone; the second alone | 0.93; 0.98 | 0.99; 0.96 |
+| Forecast, from the first | 1.01 | 1.02 |
+| Machine-minutes: billed; forecast | 213; 233 | 242; 250 |
+| Of whole machines: billed; forecast | 0.645; 0.69 | 0.733; 0.78 |
+| Computing | 0.657 | 0.665 |
+| Idle, beside ranks that wait | 0.158 | 0.151 |
+| Ranks beyond computing; in the kernel | 0.014; 0.025 | 0.043; 0.032 |
+| Workers, coordinators and agents | 0.025 | 0.018 |
+| Booting | 0.043 | 0.037 |
+| Up with no worker, and rounding | 0.031 | 0.031 |
+| Stretches | 0.82 to 1.02 | 0.88 to 1.01 |
+| Estimates, over the references | 0.84 to 0.97 | 0.85 to 1.03 |
+| Handoffs | 28 | 33 |
+
+The untuned mix does as well as the tuned one, and misses the target as widely. No job was late against either reference alone: the worst were 1.07 and 1.08.
+The VM waited 17 CPU-seconds for its host during the first reference of `held-out`, which took 6% longer than the second, and under 5 in each other part.
+The forecasts are 0.06 and 0.04 above the bills. Against the one reference that it saw, that of `held-out` is **0.09** above, which just misses its target of 0.08.
