@@ -24,7 +24,7 @@ All ran on two CPUs that other work shared, shortly before the last commits.
 | check | outcome |
 | --- | --- |
 | Fifteen programs with awkward habits, on an install from a git URL | All right |
-| The corpus | 673 of 708 jobs were right, and none differed. Time ran out before the other 35. |
+| The corpus | 673 of 708 jobs were right, and none differed. The last 212, with the other 35 among them, were run again on the released code, and were right. |
 | `tests/upgrade` | 143 of 145 passed, with b21e84fa's private, shared and not yet undone jobs among them. |
 | A cluster and suspended ranks of a9427516, by the tests of b21e84fa's | All opened, and ended right. |
 | `benchmarks.programs` | Not run |
