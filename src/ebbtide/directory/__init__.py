@@ -9,6 +9,7 @@ kept checkpoint.
     rank_files.py      hears of each file operation of one rank, before it happens
     journal.py         writes the undo journal, and reads the past from it
     saving.py          stores what has changed in a tree between two checkpoints
+    histories.py       tells the syncs whether the job has appended to a file, written in it, or replaced it
     building.py        builds a tree: at the start, after a rollback, and for a rank that has moved
     edits.py           puts the files of `ebbtide put` into a tree
     shipped.py         the files that the job was submitted with, from which every tree begins

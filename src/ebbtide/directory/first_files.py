@@ -15,6 +15,7 @@ from ebbtide.directory.merging import entries_of
 from ebbtide.directory.saving import as_shipped, digest_of, shipped_digest
 from ebbtide.directory.shipped import Shipped
 from ebbtide.store.chunks import ChunkReader
+from ebbtide.store.histories import History
 from ebbtide.store.trees import Entry, SavedTree
 
 
@@ -27,6 +28,7 @@ def first_entries(reader: ChunkReader, tree: SavedTree, start: str, shipped: Shi
         digest = shipped_digest(shipped, entry.path)
         if ours and not stat.S_ISDIR(ours[0]) and not _is_known_to(entry, ours, digest):
             raise _conflict(entry.path, top)
+        entry = structs.replace(entry, history=_first_history(entry, digest))
         entries[entry.path] = structs.replace(entry, shipped=ours, shipped_digest=digest, origin=b"", is_appended=False)
     # A folder stays, or is made, if anything is to be in it. It takes the time of that, so each attempt builds alike.
     present = [path for path in shipped.paths if path not in entries] + [
@@ -48,6 +50,13 @@ def first_entries(reader: ChunkReader, tree: SavedTree, start: str, shipped: Shi
         structs.replace(one, inode=numbers.setdefault(one.inode or path, len(numbers) + 1))
         for path, one in sorted(entries.items())
     ]
+
+
+def _first_history(entry: Entry, digest: bytes) -> History | None:
+    """`digest` is that of our shipped version. If that has what the other job appended, a sync need not bring it."""
+    if not stat.S_ISREG(entry.mode):
+        return None
+    return History.begun_with(entry.size) if digest == digest_of(entry) else entry.known_history.handed_on(entry.size)
 
 
 def _is_known_to(entry: Entry, ours: tuple[int, ...], digest: bytes) -> bool:

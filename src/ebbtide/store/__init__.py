@@ -25,6 +25,7 @@ The checkpoint store holds large objects, which are never overwritten:
     published           a checkpoint's result and output, as clients read them
     bundle              a job's large input files; `streamed_input` is a program's standard input
     trees, files        the files that a job wrote, as saved and as fetched; `legacy` reads those of older releases
+    histories           what a job has done to each of those files
     edits               the files that `ebbtide put` has sent to a job
     printed             what a job's ranks have printed
     origin              the copied state of a job that starts from another job
