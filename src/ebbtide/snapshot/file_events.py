@@ -3,7 +3,7 @@
 Each path is this host's own absolute name for the file, with symbolic links resolved as far as the call resolves them.
 Only `AtHome` tells of the rank's home, which travels in its image.
 Nothing tells of /proc, /sys, devices or sockets.
-An event comes before its call runs, and the call may then fail.
+An event comes before its change is made, and the call may then fail. See `raced_paths` for how the two are kept alike.
 """
 
 from collections.abc import Callable

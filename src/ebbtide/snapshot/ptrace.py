@@ -163,6 +163,7 @@ class ProcessNotes(Struct):
     stopping_calls: frozenset[str] = frozenset()  # by filters that were added to the rank's first
     kept_in_proc: set[tuple[int, str]] = set()  # descriptors for whose closing the last freeze waited in vain
     heeds_timeouts: bool = False  # see `interrupted`
+    changing_thread: int = 0  # may be changing what its paths or descriptors mean; see `raced_paths`
     vdso_at: int = 0
     absolute_timers: set[int] = set()  # the POSIX timers that were last set for a time, and not for a wait
     start_ticks: int = 0  # of a restored one; for this and the next two, see `proc_counters`
@@ -215,6 +216,8 @@ class Task:
         self.at_next_call: Callable[[Registers], None] | None = None  # runs once, at that call's entry
         self.writes_to: procfs.Inode | None = None  # or seeks in, by its last stopped call, which may be under way
         self.check_write: Callable[[int], None] | None = None  # takes that call's result, if it has succeeded
+        self.calls_again = False  # the tracer has wound its last call back; for this and the next, see `raced_paths`
+        self.arguments_under_way: tuple[int, ...] = ()  # of the call at which it last stopped, until its next stop
         self.leases: dict[int, procfs.Inode] = {}  # by slot; for this and the next two, see `appends`
         self.gate_at = 0
         self.shares_writes = False  # another task has come to a file that it had a lease on

@@ -248,6 +248,7 @@ class Tracer:
     def _on_stop(self, task: Task, event: int, number: int) -> None:
         tree, deliver = self.tree, 0
         task.writes_to = task.writes_to if task.at_return else None
+        task.arguments_under_way = ()
         task.suspended = event == Event.STOP and number != signal.SIGTRAP
         if event == Event.EXEC:  # the memory that held them is gone
             task.leases.clear()
