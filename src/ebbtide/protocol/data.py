@@ -44,6 +44,7 @@ class SavedCheckpoint(Struct, frozen=True):
     damage: str | None = None  # why the manifest cannot be read
     folder: str | None = None  # the checkpoint store, if it is a folder; a client that can reach it needs no relay
     kept_output: dict[int, bytes] = {}  # see `Published`
+    has_others_work: bool = False  # somebody other than its owner has given the job files, state or input
 
 
 class SavedPrintouts(Struct, frozen=True):

@@ -17,7 +17,7 @@ import msgspec
 
 from ebbtide.transport.identity import Identity
 
-VERSION = 11  # of all that travels over a link, since ends that read a message differently would fail their job
+VERSION = 12  # of all that travels over a link, since ends that read a message differently would fail their job
 MAX_GREETING_BYTES = 1024
 
 _NONCE_BYTES = 16

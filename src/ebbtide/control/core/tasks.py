@@ -95,8 +95,11 @@ class TaskSet:
     def lost(self) -> dict[int, TaskRecord]:
         return {number: task for number, task in self.by_number.items() if task.lost is not None}
 
-    def assign(self, now: float, attempt: int, grant: Grant) -> Assignment:
-        """Members stay where the grant keeps slots on their machine. Every other slot gets a task with a new number."""
+    def assign(self, now: float, attempt: int, grant: Grant, is_isolated: bool) -> Assignment:
+        """Members stay where the grant keeps slots on their machine. Every other slot gets a task with a new number.
+
+        `is_isolated` counts only as an attempt begins, since all the tasks of one must agree on it.
+        """
         self._meter(now)
         record, is_first = self.record, not self.by_number
         members = {number: self.by_number[number].machine for number in self.members}
@@ -106,6 +109,7 @@ class TaskSet:
             coordinator, record.next_seat = record.next_seat, record.next_seat + 1
         if is_first:
             record.founder = record.in_charge = coordinator
+            record.is_isolated = is_isolated
         number = record.assignment.number + 1 if record.assignment else 1
         record.assignment, record.reason = Assignment(number, workers, coordinator), grant.reason
         record.need, record.width = grant.need, grant.width
@@ -269,15 +273,17 @@ class TaskSet:
     def _order_all(self, attempt: int) -> None:
         for number, task in self.by_number.items():
             if task.lost is None:
-                self._agents.order(
-                    task.machine, TaskOrder(self._full_id, attempt, number, task.role, self.record.files)
-                )
+                self._order(attempt, number, task.machine, task.role)
 
     def _add(self, attempt: int, number: int, machine: str, role: Role, assignment: int) -> None:
         if number not in self.by_number:
             self._own_tables()
             self.by_number[number] = TaskRecord(machine, role, assignment)
-            self._agents.order(machine, TaskOrder(self._full_id, attempt, number, role, self.record.files))
+            self._order(attempt, number, machine, role)
+
+    def _order(self, attempt: int, number: int, machine: str, role: Role) -> None:
+        order = TaskOrder(self._full_id, attempt, number, role, self.record.files, self.record.is_isolated)
+        self._agents.order(machine, order)
 
     def _free(self, now: float, numbers: Iterable[int]) -> None:
         self._meter(now)

@@ -7,7 +7,7 @@ never used twice, so nothing revives a token that has ended.
 import re
 from collections.abc import Mapping
 
-from ebbtide.control.core.callers import Caller
+from ebbtide.control.core.callers import OPERATOR, Caller
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.records import CLUSTER, UserRecord
 from ebbtide.protocol.api import OPERATOR_NAME
@@ -42,9 +42,16 @@ class Users:
         record = self._records.get(name)
         return Caller(name, record.role) if record and record.serial == serial else None
 
-    def is_operator(self, name: str) -> bool:
+    def current(self, name: str) -> Caller | None:
+        """The user with today's role, for what is done later in their name. None once they have been revoked."""
+        if name in ("", OPERATOR_NAME):
+            return OPERATOR
         record = self._records.get(name)
-        return name in ("", OPERATOR_NAME) or bool(record and record.serial and record.role == "operator")
+        return Caller(name, record.role) if record and record.serial else None
+
+    def is_operator(self, name: str) -> bool:
+        user = self.current(name)
+        return user is not None and user.role == "operator"
 
     def quota(self, name: str) -> OwnerQuota | None:
         """A revoked user's quota still holds for the jobs that are left."""

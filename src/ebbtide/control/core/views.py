@@ -138,7 +138,8 @@ def log_ended(core: Controller, now: float, job: Job) -> bool:
     return now - job.record.ended_at > LINGER_S or not any(task.job == job.full_id for a in agents for task in a.tasks)
 
 
-def machine(core: Controller, known: Machine) -> api.MachineView:
+def machine(core: Controller, known: Machine, caller: Caller = OPERATOR) -> api.MachineView:
+    """Its totals count every job, but it names only those that the caller may see."""
     jobs: Counter[str] = Counter()
     for order in core.agents.ordered(known.id):
         jobs[plain_id(order.job)] += order.role == "worker"
@@ -149,7 +150,7 @@ def machine(core: Controller, known: Machine) -> api.MachineView:
         host=core.agents.host(known.id) or None,
         slots=known.slots,
         used=jobs.total(),
-        jobs=dict(jobs),
+        jobs={job: workers for job, workers in jobs.items() if caller.may(Right.SEE, core.jobs[job])},
         launched_at=known.launched_at / core.setup.speed,
         draining=known.state is State.DRAINING,
         reason="its agent is silent, so it may be gone" if is_silent else known.reason,
@@ -165,8 +166,8 @@ def _busy(core: Controller, machine: str) -> float | None:
     return agent.busy if (agent := core.agents.known.get(machine)) else None
 
 
-def machines(core: Controller) -> Work[list[api.MachineView]]:
-    views = yield from each(lambda known: machine(core, known), core.ledger.machines.values())
+def machines(core: Controller, caller: Caller = OPERATOR) -> Work[list[api.MachineView]]:
+    views = yield from each(lambda known: machine(core, known, caller), core.ledger.machines.values())
     return [view for view in views if view.state != State.GONE]
 
 

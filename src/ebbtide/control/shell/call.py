@@ -24,7 +24,14 @@ from ebbtide.control.core.callers import Caller, Right
 from ebbtide.control.core.commands import Commands
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.requests.refusals import BusyError, ConflictError, InvalidError, Refusal, UnknownError
+from ebbtide.control.core.requests.refusals import (
+    BusyError,
+    ConflictError,
+    InvalidError,
+    Refusal,
+    TooLargeError,
+    UnknownError,
+)
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.protocol.api import KEY_HEADER, MAX_KEY_CHARS, MAX_WAIT_S, JobStatus, JobSummary, scoped_key
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
@@ -39,12 +46,6 @@ U = TypeVar("U")
 
 MAX_DEPTH = 100
 MAX_VALUES = 200_000  # far more than fit in a job's parameters, and few enough to decode without holding up the loop
-
-
-class TooLargeError(Refusal):
-    """The request, or the response that it asks for, is over a size limit."""
-
-    status = 413
 
 
 class LostError(Refusal):

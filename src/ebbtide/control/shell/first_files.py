@@ -9,7 +9,8 @@ from dataclasses import dataclass, field
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.catalogue import Catalogue
-from ebbtide.control.core import records
+from ebbtide.control.core import records, trust
+from ebbtide.control.core.callers import Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
 from ebbtide.control.shell.slicing import Apply
@@ -22,6 +23,14 @@ from ebbtide.store.redundancy import DamagedError
 _LOOK_EVERY_S = 0.2
 _RETRY_S = 5.0
 _AT_ONCE = 4
+
+
+@dataclass(frozen=True)
+class _Source:
+    """The completed job whose files another starts from."""
+
+    final: CheckpointRef
+    provenance: trust.Provenance
 
 
 @dataclass
@@ -51,26 +60,34 @@ class FirstFiles:
                 task.cancel()
 
     async def _copy(self, job: Job) -> None:
-        loop, outcome = asyncio.get_running_loop(), None
+        loop, outcome, cause = asyncio.get_running_loop(), None, "it has been deleted"
         try:
-            if final := await self._final_checkpoint(job.submitted.files_from or ""):
-                outcome = await loop.run_in_executor(self.threads, copy_files, self.blobs, final, job.full_id)
-            cause = "it has been deleted"
+            source = await self._source(job.submitted.files_from or "")
+            if source and not self._may_read(job.owner, source):
+                cause = f"{job.owner} may no longer read that job"
+            elif source:
+                outcome = await loop.run_in_executor(self.threads, copy_files, self.blobs, source.final, job.full_id)
             if self._is_deleted(job):
                 await asyncio.to_thread(lambda: self.blobs.delete(self.blobs.keys(folder_of(job.full_id))))
         except BlobsError:  # whoever else needs the store reports that it is down or full
             return await asyncio.sleep(_RETRY_S)
         except (DamagedError, OlderJobError) as error:
             cause = str(error)
-        await self.apply(lambda now: self.core.files_copied(now, job, outcome or cause))
+        taken_from = source.provenance if outcome and source else None
+        await self.apply(lambda now: self.core.files_copied(now, job, outcome or cause, taken_from))
+
+    def _may_read(self, owner: str, source: _Source) -> bool:
+        """The right that the submission had may have ended while the job waited."""
+        user = self.core.users.current(owner)
+        return user is not None and user.may(Right.READ, source.provenance)
 
     def _is_deleted(self, job: Job) -> bool:
         return job.id in self.core.retention.erasing
 
-    async def _final_checkpoint(self, full_id: str) -> CheckpointRef | None:
+    async def _source(self, full_id: str) -> _Source | None:
         id, catalogue = plain_id(full_id), Catalogue(self.blobs)
         if job := self.core.jobs.get(id):
-            return job.record.checkpoints[-1] if job.full_id == full_id else None
+            return _Source(job.record.checkpoints[-1], job.provenance) if job.full_id == full_id else None
         query = self.core.archiver.query(id, None)
         try:
             entry = await asyncio.to_thread(catalogue.find, query) if query else None
@@ -79,4 +96,8 @@ class FirstFiles:
         if not entry or entry.full_id != full_id:
             return None
         loaded = records.Loaded((await asyncio.to_thread(catalogue.load, entry)).records)
-        return loaded.one(f"jobs/{id}", records.JobRecord).checkpoints[-1]
+        submitted, record = loaded.one(f"specs/{id}", records.SpecRecord), loaded.one(f"jobs/{id}", records.JobRecord)
+        users = self.core.users
+        return _Source(
+            record.checkpoints[-1], trust.provenance(submitted, record, users.is_operator, bool(users.records))
+        )

@@ -92,7 +92,7 @@ def grant(job: Job, now: float, grant: Grant, backfill: Ground | None = None) ->
         job.next_attempt(now, Event.ROLL_BACK, "its machines have come")
     record, had_tasks, before = job.record, job.has_tasks, job.size
     record.only_saves |= bool(record.failing)
-    assignment = job.tasks.assign(now, record.term, grant)
+    assignment = job.tasks.assign(now, record.term, grant, job.provenance.is_isolated)
     job.log.listen_to(job.tasks.machines())
     job.outbox.note(
         "assignment",

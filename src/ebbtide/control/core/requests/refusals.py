@@ -58,6 +58,12 @@ class NoSuchUploadError(ConflictError):
     code = NO_SUCH_UPLOAD
 
 
+class TooLargeError(Refusal):
+    """The request, or the response that it asks for, is over a size limit."""
+
+    status = 413
+
+
 class BusyError(Refusal):
     """Trying again shortly may work."""
 

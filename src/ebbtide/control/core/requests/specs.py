@@ -13,6 +13,7 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.requests.refusals import (
     ConflictError,
     InvalidError,
+    TooLargeError,
 )
 from ebbtide.directory.shared_folder import NO_SHARED_FOLDER, SharedFolder
 from ebbtide.job.environment import check_environment
@@ -33,10 +34,12 @@ from ebbtide.protocol.api import (
 )
 from ebbtide.protocol.control import FileRules
 from ebbtide.scheduler.plan import Ground
+from ebbtide.store.records import MAX_STEP_BYTES
 
 MAX_NAME_CHARS = 100
 LEAST_REFERENCE_S, MOST_REFERENCE_S, MOST_REFERENCE_ITERATIONS = 0.001, 10**9, 10**12
 _EXACT_TIMES = 8  # the exact form of a parameter may take so many times the bytes that its JSON may
+_MOST_RECORDED_BYTES = MAX_STEP_BYTES - MAX_SPEC_BYTES  # which leaves room for the record's other fields
 _OPTIONAL_LIMITS = ("max_time_s", "max_cost", "reference_s", "reference_iterations")
 
 
@@ -51,8 +54,7 @@ def check_spec(spec: JobSpec) -> None:
         raise InvalidError(f"stall_s must be above 0, not {spec.stall_s}")
     if not (1 <= spec.threads <= MAX_THREADS and 0 <= spec.rank_bytes <= MAX_RANK_BYTES):
         raise InvalidError(f"threads must be from 1 to {MAX_THREADS}, and rank_bytes from 0 to {MAX_RANK_BYTES}")
-    if (start := spec.program.start if spec.program else spec.entry).startswith("/") or ".." in start.split("/"):
-        raise InvalidError(f"{start[:200]!r} must be a path within the job's files, with no `..`")
+    _check_paths(spec)
     if (one := spec.environment) and not (
         one.roots and re.fullmatch("[0-9a-f]{64}", one.sha256) and one.size_bytes > 0
     ):
@@ -68,6 +70,12 @@ def check_spec(spec: JobSpec) -> None:
         raise InvalidError("a whole number among the job's parameters does not fit in 64 bits") from None
     if size > MAX_SPEC_BYTES:
         raise InvalidError(f"the job's parameters take {size} bytes, over the limit of {MAX_SPEC_BYTES}; ship a file")
+
+
+def check_record_size(spec: JobSpec, environment: Environment) -> None:
+    """Whichever field makes it large, a record that does not fit one write would end the leader's term."""
+    if (size := len(msgspec.msgpack.encode((spec, environment)))) > _MOST_RECORDED_BYTES:
+        raise TooLargeError(f"the job's spec and variables take {size} bytes, over the limit of {_MOST_RECORDED_BYTES}")
 
 
 def check_variables_and_packages(environment: Environment) -> None:
@@ -116,6 +124,31 @@ def changed_limits(job: Job, change: LimitsChange) -> Limits:
 
 def as_json(spec: JobSpec) -> JobSpec:
     return structs.replace(spec, exact_params=None)
+
+
+def _check_paths(spec: JobSpec) -> None:
+    """Workers join these to their own folders, and use them with their own rights."""
+    program, python = spec.program, spec.interpreter
+    if program and not (program.command and program.command[0]):
+        raise InvalidError("a program needs a command")
+    within = [spec.entry, *([program.start, program.stdin or ""] if program else [])]
+    absolute = [*spec.directory, *spec.directory_names, *spec.own]
+    absolute += spec.environment.roots if spec.environment else []
+    for_ranks = [
+        *(program.command if program else []),
+        *([python.path, *python.folders] if python else []),
+        *spec.import_folders,
+        *spec.import_folders.values(),
+    ]
+    for text in *within, *absolute, *for_ranks:
+        if "\0" in text:
+            raise InvalidError(f"{text[:200]!r} has a NUL character, which no path or argument may")
+    for path in within:
+        if path.startswith("/") or ".." in path.split("/"):
+            raise InvalidError(f"{path[:200]!r} must be a path within the job's files, with no `..`")
+    for path in absolute:
+        if not path.startswith("/") or ".." in path.split("/"):
+            raise InvalidError(f"{path[:200]!r} must be an absolute path, with no `..`")
 
 
 def _check_limits(limits: Limits, spec: JobSpec) -> None:

@@ -16,7 +16,7 @@ _JOB_LIST_BYTES = 1 << 20
 
 async def machines(call: Call) -> list[api.MachineView]:
     """Lists the machines that are being paid for."""
-    return await in_slices(views.machines(call.core))
+    return await in_slices(views.machines(call.core, call.caller))
 
 
 async def drain(call: Call) -> api.MachineView:

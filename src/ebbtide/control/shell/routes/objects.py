@@ -48,7 +48,7 @@ async def checkpoint(call: Call) -> web.Response:
     job, back = call.job, int(call.number("back", 0))
     state, kept, with_trees = job.record.state, dict(job.record.kept_output), call.number("trees", 0)
     refs = job.work.readable if with_trees else job.work.restorable
-    ref = refs[back] if back < len(refs) else None
+    ref, has_others_work = refs[back] if back < len(refs) else None, job.provenance.has_others_work
 
     def describe() -> bytes:
         try:
@@ -58,7 +58,8 @@ async def checkpoint(call: Call) -> web.Response:
         # The files have a route of their own.
         trees = manifest.trees if manifest and with_trees else []
         manifest = manifest and msgspec.structs.replace(manifest, files=[], trees=trees, trees_before_result=None)
-        return msgspec.json.encode(SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept))
+        saved = SavedCheckpoint(job.id, state, ref, manifest, damage, store_folder(call), kept, has_others_work)
+        return msgspec.json.encode(saved)
 
     return web.Response(body=await call.stored(describe), content_type="application/json")
 

@@ -15,10 +15,16 @@ from ebbtide.base.text import size_text
 from ebbtide.control.core import records
 from ebbtide.control.core.callers import Right
 from ebbtide.control.core.job import Job
-from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, NoSuchUploadError, UnknownError
+from ebbtide.control.core.requests.refusals import (
+    ConflictError,
+    InvalidError,
+    NoSuchUploadError,
+    TooLargeError,
+    UnknownError,
+)
 from ebbtide.control.core.requests.specs import MAX_NAME_CHARS
 from ebbtide.control.core.requests.submissions import vet_after
-from ebbtide.control.shell.call import Call, TooLargeError
+from ebbtide.control.shell.call import Call
 from ebbtide.control.shell.routes.listings import store_use
 from ebbtide.control.shell.routes.objects import checked_key, hold_checkpoint, store_folder
 from ebbtide.control.shell.routes.transfers import slot, while_moving
@@ -96,6 +102,8 @@ async def _submit(call: Call, id: str, submission: api.Submission) -> api.JobSta
     origin, damage = await _copy_origin(call, submission, source, owner, upload) if source else (None, None)
 
     def add(now: float) -> api.JobStatus:
+        if source:  # it may have been unshared, and have saved again, while its state was being copied
+            replace(call, right=Right.READ).commands.check(source.id, source)
         job = commands.submissions.submit(
             now, key, spec, checksum, upload, source, origin, start, submission.environment, after, written, files_from
         )

@@ -10,8 +10,8 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from ebbtide.control.core.requests.refusals import ConflictError, Refusal
-from ebbtide.control.shell.call import Call, LostError, TooLargeError
+from ebbtide.control.core.requests.refusals import ConflictError, Refusal, TooLargeError
+from ebbtide.control.shell.call import Call, LostError
 from ebbtide.control.shell.routes.transfers import slot, while_moving
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Buffer
