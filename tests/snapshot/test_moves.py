@@ -9,8 +9,8 @@ import time
 
 import pytest
 
-from ebbtide.base import linux
-from ebbtide.snapshot import file_systems, head, known_files, proc_copies, rank, timers, tracer
+from ebbtide.base import file_systems, linux
+from ebbtide.snapshot import head, known_files, proc_copies, rank, timers, tracer
 from ebbtide.snapshot.errors import Unfit, Unsavable
 from ebbtide.snapshot.fitness import check_fit
 from ebbtide.snapshot.ptrace import Task

@@ -5,7 +5,7 @@ from contextlib import asynccontextmanager
 
 import pytest
 
-from ebbtide.snapshot import file_systems
+from ebbtide.base import file_systems
 from ebbtide.snapshot.errors import Unsavable
 from tests.snapshot.rig import Run
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS

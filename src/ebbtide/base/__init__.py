@@ -1,6 +1,7 @@
 """Small helpers that any other package may use. Nothing here imports the rest of Ebbtide.
 
 diskspace, linux      full disks; Linux's calls for processes; `mounts` knows network file systems
+file_systems, lookups whether other hosts see a folder; asking its file server past this host's cache
 control_groups        dividing processor time among jobs
 beat                  the moments at which a machine's workers do their periodic work
 memory                large buffers, with their pages ready

@@ -14,7 +14,8 @@ import fcntl
 import os
 import struct
 
-from ebbtide.snapshot import file_systems, unchanged_files
+from ebbtide.base import file_systems
+from ebbtide.snapshot import unchanged_files
 from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any

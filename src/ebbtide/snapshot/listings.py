@@ -16,8 +16,9 @@ import zlib
 from array import array
 from contextlib import suppress
 
+from ebbtide.base import file_systems
 from ebbtide.base.beneath import pinned
-from ebbtide.snapshot import file_systems, missed_files, procfs, restorable, wall_calls, withheld
+from ebbtide.snapshot import missed_files, procfs, restorable, wall_calls, withheld
 from ebbtide.snapshot.ptrace import Task, as_int, failed, syscall
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers

@@ -7,7 +7,7 @@ file there, it leaves a mark beside the folder, which is saved with the job. Fro
 import os
 from contextlib import suppress
 
-from ebbtide.snapshot import file_systems
+from ebbtide.base import file_systems
 from ebbtide.snapshot.file_events import Create
 from ebbtide.snapshot.path_calls import NamedPath, open_flags
 from ebbtide.snapshot.setup import is_within

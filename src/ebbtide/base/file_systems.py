@@ -1,17 +1,21 @@
 """Which hosts can see a file, by the type of its file system."""
 
-import ctypes
 import os
 
-from ebbtide.snapshot.ptrace import syscall
+from ebbtide.base import linux
 
 # ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
 _LOCAL = 0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010, 0x01021994, 0x794C7630
-_NFS = 0x6969
+_NFS, _FUSE = 0x6969, 0x65735546
 
 
 def is_local(path: str) -> bool:
     return _type_of(path) in _LOCAL
+
+
+def is_fuse(path: str) -> bool:
+    """Whether its client is a program, as that of GlusterFS or MooseFS is."""
+    return _type_of(path) == _FUSE
 
 
 def shares_deleted_files(path: str) -> bool:
@@ -23,5 +27,4 @@ def _type_of(path: str) -> int:
     """The path may be gone, or not there yet."""
     while not os.path.isdir(path := os.path.dirname(path)):
         continue
-    syscall("statfs", os.fsencode(path), found := (ctypes.c_long * 15)())
-    return int(found[0])
+    return linux.file_system_type(path)

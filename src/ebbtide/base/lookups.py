@@ -1,0 +1,107 @@
+"""Makes this host ask the file server again, whatever it has cached.
+
+The client of a network file system remembers what each name stood for, which names were missing, and each file's size:
+NFS for up to a minute. So whoever is about to use a name that another host may have changed *refreshes* it first. On a
+local disk all of this does nothing. See journal/files-on-a-network-file-system.md.
+"""
+
+import errno
+import os
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from typing import TypeVar
+
+from ebbtide.base import file_systems, linux
+
+_T = TypeVar("_T")
+StrPath = str | os.PathLike[str]
+
+GONE = (errno.ENOENT, errno.ESTALE)  # the second is a file server's answer about a file that another host has removed
+_HALF_MADE = (*GONE, errno.EEXIST, errno.ENODATA)
+_RETRY_PAUSES_S = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0)
+
+
+class Lookups:
+    """Refreshes the names below one folder, `top`. Paths are absolute, and those elsewhere are passed over."""
+
+    def __init__(self, top: StrPath) -> None:
+        self._below = os.path.join(top, "")
+        self.is_remote = not file_systems.is_local(self._below)
+        self._is_fuse = self.is_remote and file_systems.is_fuse(self._below)
+
+    def covers(self, path: StrPath) -> bool:
+        """Whether the path needs refreshing."""
+        return self.is_remote and os.fspath(path).startswith(self._below)
+
+    def refresh(self, path: StrPath) -> None:
+        """Only the last name, with its file's size and time.
+
+        A folder can get no hard link, so this call always fails. But it first makes an exclusive lookup, which neither
+        NFS nor FUSE answers from its cache. NFS skips that for a missing name, which it trusts until it sees that the
+        folder has changed.
+        """
+        if self.covers(path):
+            try:
+                os.link("/", path)
+            except FileExistsError:
+                pass
+            except OSError:
+                if not self._is_fuse:
+                    self.refresh_file(os.path.dirname(path))
+
+    def refresh_ways(self, *paths: StrPath) -> None:
+        """Each name on the way from `top` to each of the paths, once."""
+        names = set[str]()
+        for path in (os.fspath(path) for path in paths if self.covers(path)):
+            while path.startswith(self._below) and path not in names:
+                names.add(path)
+                path = os.path.dirname(path)
+        for name in sorted(names):
+            self.refresh(name)
+
+    def refresh_file(self, handle: str) -> None:
+        """The size, time and cached contents of a file that is held open. `handle` is its link in /proc."""
+        if self.is_remote:
+            with suppress(OSError):  # the next use meets the same error
+                linux.renew_attributes(handle)
+
+    def exists(self, path: StrPath) -> bool:
+        """For a name that is never removed, so that only a miss is in doubt."""
+        if os.access(path, os.F_OK):
+            return True
+        self.refresh(path)
+        return self.is_remote and os.access(path, os.F_OK)
+
+    def read(self, path: StrPath) -> bytes:
+        """The contents of a file that is never changed or replaced."""
+        if self.is_remote:
+            self.exists(path)
+        with open(path, "rb") as file:
+            return file.read()
+
+    def walk(self, folder: str) -> Iterator[str]:
+        """The path of each name in the folder, at any depth, refreshed. Follows no link."""
+        for parent, folders, files in () if os.path.islink(folder) else os.walk(folder):
+            for path in (f"{parent}/{name}" for name in folders + files):
+                self.refresh(path)
+                yield path
+
+    def in_common_folder(self, folder: StrPath, first_use: Callable[[], _T]) -> _T:
+        """Makes a folder that other hosts may be making too, and makes something in it.
+
+        The server chooses the one maker. For a moment the others may find the folder, or what another has just put in
+        it, half made. So `first_use` may be repeated.
+        """
+        pauses_s = list(_RETRY_PAUSES_S) if self.is_remote else []
+        while True:
+            try:
+                with suppress(FileExistsError):
+                    os.mkdir(folder)
+                self.refresh(folder)
+                return first_use()
+            except OSError as error:
+                self.refresh_ways(parent := os.path.dirname(folder))
+                if not pauses_s or error.errno not in _HALF_MADE or not os.path.isdir(parent):
+                    raise
+            time.sleep(pauses_s.pop(0))
