@@ -9,7 +9,7 @@ import errno
 import os
 import time
 from collections.abc import Callable, Iterator
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import TypeVar
 
 from ebbtide.base import file_systems, linux
@@ -19,7 +19,17 @@ StrPath = str | os.PathLike[str]
 
 GONE = (errno.ENOENT, errno.ESTALE)  # the second is a file server's answer about a file that another host has removed
 _HALF_MADE = (*GONE, errno.EEXIST, errno.ENODATA)
-_RETRY_PAUSES_S = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0)
+_RETRY_PAUSES_S = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0)
+
+
+@contextmanager
+def unless_gone() -> Iterator[None]:
+    """Passes over a name or a file that is not there."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in GONE:
+            raise
 
 
 class Lookups:
@@ -66,6 +76,14 @@ class Lookups:
             with suppress(OSError):  # the next use meets the same error
                 linux.renew_attributes(handle)
 
+    def has_lost_every_name(self, handle: str) -> bool:
+        """Of a file that is held open."""
+        self.refresh_file(handle)
+        try:
+            return not os.stat(handle).st_nlink
+        except OSError as error:
+            return error.errno in GONE
+
     def exists(self, path: StrPath) -> bool:
         """For a name that is never removed, so that only a miss is in doubt."""
         if os.access(path, os.F_OK):
@@ -87,21 +105,22 @@ class Lookups:
                 self.refresh(path)
                 yield path
 
-    def in_common_folder(self, folder: StrPath, first_use: Callable[[], _T]) -> _T:
-        """Makes a folder that other hosts may be making too, and makes something in it.
+    def make_folder(self, folder: StrPath) -> None:
+        """One that other hosts may be making too. The server chooses its one maker. See `patiently`."""
+        with suppress(FileExistsError):
+            os.mkdir(folder)
+        self.refresh(folder)
 
-        The server chooses the one maker. For a moment the others may find the folder, or what another has just put in
-        it, half made. So `first_use` may be repeated.
+    def patiently(self, make: Callable[[], _T]) -> _T:
+        """Runs `make`, which makes names that other hosts may be making too, and uses them.
+
+        For a moment a host may find half made what another is making. So `make` is repeated after such an error.
         """
-        pauses_s = list(_RETRY_PAUSES_S) if self.is_remote else []
-        while True:
+        for pause_s in _RETRY_PAUSES_S if self.is_remote else ():
             try:
-                with suppress(FileExistsError):
-                    os.mkdir(folder)
-                self.refresh(folder)
-                return first_use()
+                return make()
             except OSError as error:
-                self.refresh_ways(parent := os.path.dirname(folder))
-                if not pauses_s or error.errno not in _HALF_MADE or not os.path.isdir(parent):
+                if error.errno not in _HALF_MADE:
                     raise
-            time.sleep(pauses_s.pop(0))
+            time.sleep(pause_s)
+        return make()

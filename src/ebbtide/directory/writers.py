@@ -13,8 +13,10 @@ from pathlib import Path
 import xxhash
 
 from ebbtide.base.continuing import go_on_with
+from ebbtide.base.lookups import Lookups, unless_gone
 from ebbtide.base.unsaved import as_pattern
 from ebbtide.directory.errors import CannotKeepFiles
+from ebbtide.directory.journal import make_common_folder
 from ebbtide.snapshot.file_events import END, Create, FileEvent, Remove, Rename, Write
 
 _SEVERAL = "+"
@@ -27,7 +29,8 @@ class Writers:
     """
 
     def __init__(self, notes: Path, job: str, block: int, cwd: str) -> None:
-        notes.mkdir(exist_ok=True)
+        self._lookups = Lookups(notes.parent)
+        make_common_folder(notes, self._lookups)
         self._notes, self._job, self._block, self._cwd = notes, job, block, cwd
         self._noted: set[str] = set()  # the names that this block has written since it last opened them
 
@@ -72,14 +75,15 @@ class Writers:
         """A name that is gone is free for any block, and a job that makes millions leaves no note of each."""
         if not os.path.lexists(path):
             self._noted.discard(path)
-            with suppress(FileNotFoundError):
+            self._lookups.refresh(self._note_of(path))
+            with unless_gone():
                 os.unlink(self._note_of(path))
 
     def _note(self, path: str) -> None:
         if path not in self._noted:
             with suppress(FileExistsError):
                 os.symlink(str(self._block), self._note_of(path))
-            with suppress(FileNotFoundError):  # another block has just removed the name, or the tree is gone
+            with unless_gone():  # another block has just removed the name, or the tree is gone
                 first = int(os.readlink(self._note_of(path)))
                 self._noted.add(path)
                 if first != self._block:
@@ -87,6 +91,7 @@ class Writers:
                         os.symlink(f"{first} and {self._block}", self._note_of(path) + _SEVERAL)
 
     def _check(self, path: str) -> None:
+        self._lookups.refresh(self._note_of(path) + _SEVERAL)
         with suppress(FileNotFoundError):
             blocks, name = os.readlink(self._note_of(path) + _SEVERAL), as_pattern(os.path.relpath(path, self._cwd))
             raise CannotKeepFiles(
