@@ -229,3 +229,9 @@ def test_a_host_evicts_the_longest_unused_and_never_one_in_use(tmp_path):
     kept._evict(tmp_path)
     for left in "*/tree", "*/whole-x":
         assert {int(one.parent.name) for one in tmp_path.glob(left)} == {*range(kept.MOST_UNUSED), kept.MOST_UNUSED + 2}
+
+
+def test_the_kernel_refuses_a_change_that_the_tracer_does_not_look_at(client, case):
+    make_environment(case / "env")
+    script = "import os; print(bool(os.statvfs('env/share').f_flag & os.ST_RDONLY))"
+    assert printed(client, client.run(["/usr/bin/python3", "-c", script], 1, environment="env").id) == "True\n"

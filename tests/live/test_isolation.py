@@ -67,6 +67,7 @@ def site():
     with tempfile.TemporaryDirectory() as folder:
         os.chmod(folder, 0o755)
         Path(folder, "table").write_text("7")
+        Path(folder, "private").mkdir(0o700)
         Path(folder, "common").mkdir()
         Path(folder, "common").chmod(0o777)
         yield Path(folder)
@@ -74,7 +75,8 @@ def site():
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory, site):
-    with quick_cluster(tmp_path_factory.mktemp("cluster"), speed=10, isolation={"writable": [f"{site}/common"]}) as up:
+    isolation = {"writable": [f"{site}/common"], "readable": [f"{site}/private/env-True"]}
+    with quick_cluster(tmp_path_factory.mktemp("cluster"), speed=10, isolation=isolation) as up:
         yield up
 
 
@@ -175,8 +177,8 @@ def test_no_code_that_a_job_names_runs_in_its_template(connect, case, site):
 
 
 @pytest.mark.parametrize("has_own_python", [True, False])
-def test_a_python_job_is_saved_moved_and_resumed(connect, case, site, tmp_path, has_own_python):
-    (env := tmp_path / "env").mkdir()  # in a folder that only its owner may enter
+def test_a_python_job_is_saved_moved_and_resumed(connect, case, site, has_own_python):
+    (env := site / f"private/env-{has_own_python}").mkdir()  # which `isolation.readable` opens
     (env / "bin").mkdir()
     shutil.copy(Path(sys.prefix, "pyvenv.cfg"), env)
     (env / "bin/python").symlink_to(os.path.realpath(sys.executable))
@@ -235,3 +237,15 @@ def test_a_host_without_landlock_takes_only_operators_jobs(start_cluster, tmp_pa
             assert read(site.client, case).state == "completed"
             site.host("new")
             assert fred.wait(job, PATIENCE_S).state == "completed"
+
+
+@pytest.mark.parametrize("loss", ["unshared", "revoked"])
+def test_a_waiting_job_gets_no_files_once_its_owner_has_lost_the_right(cluster, connect, case, site, loss):
+    alice, bob, gate = connect(f"alice-{loss}"), connect(taker := f"bob-{loss}"), site / f"common/gate-{loss}"
+    hers = alice.run(["sh", "-c", f"until [ -e {gate} ]; do sleep 0.1; done; echo 1 > later"], 1, directory=case).id
+    alice.share(hers, taker, "read")
+    his = bob.run(["cat", "later"], 1, directory=case, files_from=hers).id
+    with cluster.client() as operator:
+        operator.revoke_user(taker) if loss == "revoked" else alice.share(hers, taker, None)
+        gate.touch()
+        assert (ended := operator.wait(his, PATIENCE_S)).state == "cancelled" and "may no longer read" in ended.reason

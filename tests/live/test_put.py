@@ -205,3 +205,11 @@ def test_a_stop_file_that_the_job_has_removed_does_not_stay_for_the_next_run(cli
     client.put(job, tmp_path / "EXIT")
     assert client.wait(job, 120).state == "completed" and not client.sync(job, tmp_path).failures
     assert [str(path.relative_to(tmp_path)) for path in tmp_path.rglob("EXIT")] == [f".ebbtide-kept/{job}/EXIT"]
+
+
+def test_a_folder_goes_without_its_secrets_which_go_only_by_their_own_names(client, tmp_path, caplog):
+    write(tmp_path, {"case/conf/input": "1", "case/conf/.env": KEY})
+    job = client.run(["false"], 1, directory=tmp_path / "case").id
+    assert client.put(job, tmp_path / "case/conf").files == "conf/input"
+    assert f"not sent unless you name each itself: {tmp_path}/case/conf/.env" in caplog.text
+    assert client.put(job, tmp_path / "case/conf/.env").files == "conf/.env"

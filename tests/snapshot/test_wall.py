@@ -26,6 +26,9 @@ def host(request):
     return WALLED[request.param]
 
 
+NAMED_PROGRAMS = "env/bin/python", "home/bin/python", "cluster/bin/python", "/dev/stdout"
+
+
 class Site:
     """A public folder with a site's data, a cluster's folder, a private file, and the home of the cluster's user."""
 
@@ -89,7 +92,7 @@ async def outcomes(scripts, **options):
     return found
 
 
-def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
+def test_a_rank_reads_what_any_user_may_and_a_listed_python(host):
     scripts = {
         "print(open(f'{TOP}/data/table').read())": "text of data/table",
         "print(open(f'{TOP}/env/bin/tool').read())": "text of home/env/bin/tool",
@@ -105,7 +108,16 @@ def test_a_rank_reads_what_any_user_may_and_its_own_python(host):
 
 
 async def with_own_python(scripts):
-    return await outcomes(scripts, programs=["env/bin/python", "home/bin/python", "cluster/bin/python", "/dev/stdout"])
+    return await outcomes(scripts, programs=NAMED_PROGRAMS, readable=["home/env"])
+
+
+async def with_named_programs(scripts):
+    return await outcomes(scripts, programs=NAMED_PROGRAMS)
+
+
+def test_a_job_opens_no_environment_by_naming_it(host):
+    (found,) = host.run(with_named_programs, ["print(open(f'{TOP}/env/bin/tool').read())"])
+    assert "would read /home/env/bin/tool, which was not open" in found
 
 
 @pytest.mark.parametrize("name", ["root", "user"])

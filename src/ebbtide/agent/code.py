@@ -76,7 +76,8 @@ def _unpack(archive: IO[bytes] | memoryview, folder: Path, launch: LaunchSpec) -
     shipping.unpack(archive, folder)
     stdin = launch.spec.program.stdin if launch.spec.program else None
     for name in filter(None, (INDEX_MEMBER, ABOVE_MEMBER, stdin)):  # workers read these, with their own rights
-        if (folder / name).resolve() != folder.resolve() / name:
+        path = (folder / name).resolve()
+        if path != folder.resolve() / name or not path.is_relative_to(folder.resolve()):
             raise JobError(f"the job's files cannot be unpacked: {name} leads to another file")
 
 

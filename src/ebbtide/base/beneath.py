@@ -4,6 +4,7 @@ A worker may do more than its ranks. A rank can put a link in place of a folder 
 looked, so the worker holds what it has found open, and uses it by its name in /proc.
 """
 
+import errno
 import os
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, contextmanager
@@ -20,6 +21,13 @@ def pinned(path: str, root: str = "") -> AbstractContextManager[str]:
         return _named(linux.open_without_links(path))
     with held(root) as folder:
         return _named(linux.open_without_links(f".{path}", int(os.path.basename(folder))))
+
+
+def beneath(folder: str | os.PathLike[str], name: str) -> AbstractContextManager[str]:
+    """As `pinned`, for a name that a job has chosen. Raises `OSError` if it would lead out of the folder."""
+    if os.path.isabs(name) or ".." in name.split("/"):
+        raise OSError(errno.EXDEV, "it is not within the job's files", name)
+    return pinned(f"/{name}", os.fspath(folder))
 
 
 def held(link: str) -> AbstractContextManager[str]:

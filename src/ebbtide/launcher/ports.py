@@ -12,6 +12,7 @@ from itertools import count
 
 from msgspec import Struct
 
+from ebbtide.base.beneath import beneath
 from ebbtide.directory.shipped import place_of
 from ebbtide.fabric import events
 from ebbtide.fabric.placement import Segment
@@ -128,7 +129,7 @@ class Ports:
         """Only rank 0 of a program has any standard input."""
         program = settings.spec.program if rank == 0 else None
         if program and program.stdin:
-            with io.FileIO(settings.code / program.stdin) as file:
+            with beneath(settings.code, program.stdin) as name, io.FileIO(name) as file:
                 return os.pread(file.fileno(), _PIPE_BYTES, offset)
         return await self._await_piece(settings, offset) if program and program.stdin_stream else b""
 

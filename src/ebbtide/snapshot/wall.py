@@ -1,11 +1,11 @@
 """What a rank may reach of its host, if its job is not an operator's. See docs/security.md.
 
-Such a rank reads what any user of the host may, and the Pythons that it needs. Landlock can only allow whole folders,
-and a mount brings a whole folder. So the wall walks down from / towards each place that must stay closed, and lists
-what lies beside the way. `fence.py` and `enclosure.py` hand that one list to the kernel.
+Such a rank reads what any user of the host may, Ebbtide's own install, and what the operator has listed. Nothing that
+a job says opens more. Landlock can only allow whole folders, and a mount brings a whole folder. So the wall walks down
+from / towards each place that must stay closed, and lists what lies beside the way. `fence.py` and `enclosure.py` hand
+that one list to the kernel.
 """
 
-import glob
 import os
 import site
 import stat
@@ -24,14 +24,13 @@ _TEMPORARY = "/tmp", "/var/tmp"  # private folders keep appearing there, so thes
 PERSONAL_FOLDERS = ".cache", ".config/matplotlib"
 _PERSONAL_FILES = ".profile", ".bash_profile", ".bash_login", ".bashrc", ".bash_logout", ".gitconfig", ".condarc"
 _PACKAGE = str(Path(__file__).parents[1])
-_ENVIRONMENT_MARKS = "pyvenv.cfg", "conda-meta", "lib/python3*/os.py", "libexec/pyenv"
 
 
 class Wall:
     """One rank's, as the host is when the rank starts or is restored there. All paths are real ones."""
 
     def __init__(self, isolation: Isolation, programs: Iterable[str] = (), unsaved: Sequence[str] = ()) -> None:
-        """The job chooses the `programs`, so they open only the Python or conda environments that they lie in."""
+        """The job chooses the `programs`, so they open nothing. The rank may only follow the links on their way."""
         self.places: dict[str, bool] = {}  # the rank may read each, and all below it. True for a folder
         self.passages: dict[str, bool] = {}  # the folders above those. True if the rank may list it
         self.links: dict[str, str] = {}  # the text of each symbolic link in a passage that the rank may follow
@@ -40,8 +39,7 @@ class Wall:
         self._hidden = _real(isolation.hidden)
         self._closed = self._hidden | _real(_CLOSED) - {"/"}
         programs = list(filter(os.path.isabs, programs))
-        environments = [folder for program in programs for folder in _environments(program)]
-        named = [*_OF_THE_SYSTEM, *_own_install(), *isolation.readable, *isolation.writable, *environments]
+        named = [*_OF_THE_SYSTEM, *_own_install(), *isolation.readable, *isolation.writable]
         self._opened = {path for path in _real(named) - self._closed if not self.hides(path)}
         self._closed |= {str(up) for path in self._opened for up in Path(path).parents if _is_private(str(up))}
         self._closed -= self._opened
@@ -98,13 +96,6 @@ def _own_install() -> list[str]:
     """`python -m` has put the folder that it was started in on the import path, and that may be the cluster's."""
     imported = [folder for folder in sys.path[not sys.flags.safe_path :] if os.path.isabs(folder)]
     return [sys.prefix, sys.base_prefix, sys.executable, site.getusersitepackages(), *imported, _PACKAGE]
-
-
-def _environments(program: str) -> list[str]:
-    """The folder above the program's own, if it is one. A virtual environment's Python is a link into another."""
-    own = os.path.realpath(os.path.dirname(program)), os.path.dirname(os.path.realpath(program))
-    above = map(os.path.dirname, own)
-    return [folder for folder in above if any(glob.glob(mark, root_dir=folder) for mark in _ENVIRONMENT_MARKS)]
 
 
 def _is_private(path: str) -> bool:
