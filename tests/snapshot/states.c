@@ -309,6 +309,7 @@ CASE(locks, RESTORED, RESTORED) {
   CHECK(flock(open("a", O_RDWR), LOCK_EX | LOCK_NB) && fcntl(open("c", O_RDWR), F_OFD_SETLK, &lock));
   CHECK(!fcntl(of_process, F_OFD_GETLK, &lock) && lock.l_type == F_WRLCK && lock.l_start == 5 && lock.l_len == 10);
 }
+CASE(outside_lock, OUTSIDE_LOCK, OUTSIDE_LOCK) { CHECK(!flock(open("/usr", O_RDONLY), LOCK_SH)); gate(); }
 CASE(write_under_signals, RESTORED, RESTORED) {
   long file = make_file("w", "x"), size = 1;
   handle(SIGALRM, 0), setitimer(ITIMER_REAL, &(struct itimerval){{0, 2000}, {0, 2000}}, 0);

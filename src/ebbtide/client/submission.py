@@ -215,6 +215,7 @@ def prepare(
     chosen, built = first_build.build(
         target, config.include, params, optional, given, interpreter, planning, paths, own, software
     )
+    _check_not_shipped(paths, chosen)
     entry, blocks = built.project.entry, built.blocks
     if blocks > MAX_RANKS:
         raise ConfigError(f"the job has {blocks} blocks, but each is a process, and a job may have {MAX_RANKS}")
@@ -241,6 +242,17 @@ def prepare(
         files_from=config.files_from,
     )
     return with_files(submission, chosen, built.inputs, packing(software))
+
+
+def _check_not_shipped(unsaved_paths: list[str], plan: Plan) -> None:
+    """The job would change its own copy of such a path, so every job would win a lock there."""
+    for path in (path for path in unsaved_paths if not path.startswith("~/")):
+        real = Path(os.path.realpath(path))
+        if any(map(plan.ships, [real, *real.parents])):
+            raise ConfigError(
+                f"{path} cannot be unsaved, since it lies among the files that are shipped, of which each job has its "
+                "own copy. Leave it out of --unsaved, or choose a place outside them if other jobs are to share it"
+            )
 
 
 def with_shipped_python(program: Program, software: Located) -> Program:
@@ -284,6 +296,7 @@ def _prepare_program(
     program, files = plan_program(
         command, directory, config.include, config.stdin, environment.variables, planning, own, software
     )
+    _check_not_shipped(spec.unsaved, files)
     program = with_shipped_python(program, software)
     spec = structs.replace(spec, program=program)
     if program.python and program.python.is_ebbtides:  # machines report only those packages; workers compare any others

@@ -2,7 +2,7 @@
 
 import os
 
-from ebbtide.snapshot import known_files, limits, restorable
+from ebbtide.snapshot import known_files, limits, outside_files, restorable
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.head import Head, KnownFile, Stored, decode
 from ebbtide.snapshot.host import this_host
@@ -36,6 +36,7 @@ def check_decoded(head: Head) -> None:
     for file in head.inputs:
         if not known_files.is_here(file):
             raise Unfit(f"the rank is reading {os.fsdecode(file.path)}, which is missing or different on this host")
+    outside_files.check_fit(head)
 
 
 def lacking(stored: list[KnownFile]) -> dict[Stored, MappedFile]:

@@ -110,6 +110,9 @@ class Plan:
     def add_present_memory(self, pid: int, start: int, end: int) -> Span:
         """Unlike the rest, this is read at once."""
         _read_range(pid, start, contents := memoryview(bytearray(max(end - start, 0))))
+        return self.add_bytes(contents)
+
+    def add_bytes(self, contents: bytes | memoryview) -> Span:
         return self._add(len(contents), lambda view: view.__setitem__(slice(None), contents))
 
     def add_file(self, path: str, status: os.stat_result) -> dict[int, Span]:

@@ -148,6 +148,7 @@ class Refusal(enum.Enum):
     LISTING = "it is in the middle of listing a folder"
     DELETED_FOLDER = "it is in a folder that has been deleted, or has one open"
     SHARED_DELETED_FILE = "it shares a deleted file with another rank or program"
+    OUTSIDE_LOCK = "it holds a lock outside its folders, which a move would free"
     MAPPING = "it has a kind of mapping that cannot be saved"
     TIMER = "it has a timer that cannot be saved"
     SCHEDULING = "a thread has a real-time scheduling policy"
