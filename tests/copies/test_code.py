@@ -184,3 +184,13 @@ def test_a_tight_jobs_copies_are_spaced_by_the_time_that_it_has_lost_to_them(los
         schedule.standstills.end_round(seconds / 4, goes_on=is_in_lockstep)  # the capture
         schedule.standstills.end_round(seconds * 3 / 4, goes_on=False)  # while it is sent
     assert schedule.gap_s == pytest.approx(gap_s)
+
+
+def test_parity_that_is_all_zeros_is_not_taken_for_a_lost_page():
+    """Each page repeats one byte, as an array of labels does, so one page of parity in 256 is zeros."""
+    group = Group(9, 6000 * PAGE_BYTES)
+    group.keepers = {name: Keeper(Room(32 << 20)) for name in group.keepers}
+    group.state[:] = np.repeat(np.random.default_rng(0).integers(1, 256, 6000, np.uint8), PAGE_BYTES)
+    kept = group.write()
+    for lost in group.keepers:
+        assert group.reads_right(kept, [name for name in group.keepers if name != lost])

@@ -83,6 +83,7 @@ class Keeper:
         most_slots = room.most_bytes // PAGE_BYTES + 1
         self._memory = mmap.mmap(-1, most_slots * PAGE_BYTES, mmap.MAP_PRIVATE)
         self.pages, self._hashes = memoryview(self._memory), np.zeros(most_slots, HASH)
+        self._came_as_zeros = np.zeros(most_slots, bool)  # by slot
         self._advise(mmap.MADV_HUGEPAGE, 0, most_slots)
         self._has_memory = np.zeros(0, bool)  # by slot. No later one has any
         self._free = _NO_SLOTS  # those with memory come first
@@ -118,6 +119,8 @@ class Keeper:
             self._arriving.add(arrival)
         try:
             yield arrival
+            self._came_as_zeros[arrival.slots] = False
+            self._came_as_zeros[self._with_zeros(arrival.slots)] = True
             if len(arrival.slots):  # the kernel takes such pages back rather than run out of memory
                 self._advise(mmap.MADV_FREE, int(arrival.slots[0]), int(arrival.slots[-1]) + 1)
             with self._lock:
@@ -180,13 +183,16 @@ class Keeper:
         return has_its_hashes and not self._has_lost_pages(slots)
 
     def _has_lost_pages(self, slots: Numbers) -> bool:
-        """A page that the kernel has taken back reads as zeros."""
+        """A page that the kernel has taken back reads as zeros. So may a right one, even of parity, as it came."""
+        return bool(len(self._with_zeros(slots[~self._came_as_zeros[slots]])))
+
+    def _with_zeros(self, slots: Numbers) -> Numbers:
+        """Those of the slots that hold nothing but zeros. A few words rule out most, which are then not read whole."""
         words = np.frombuffer(self.pages, np.uint64).reshape(-1, PAGE_BYTES // 8)
         for word in _PROBED_WORDS:
             slots = slots[words[slots, word] == 0]
-        slots = slots[self._hashes[slots] != ZEROS]
         some = (slots[first:][:_PAGES_AT_ONCE] for first in range(0, len(slots), _PAGES_AT_ONCE))
-        return not all(words[chosen].any(axis=1).all() for chosen in some)
+        return np.concatenate([_NO_SLOTS, *(chosen[~words[chosen].any(axis=1)] for chosen in some)])
 
     def _find_slots(self, put: Put) -> tuple[Numbers, Arrival]:
         hashes = np.frombuffer(put.hashes, HASH)
