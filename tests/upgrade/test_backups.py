@@ -1,0 +1,63 @@
+"""Runs the manual's backup and restore as they are written."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.docs.pages import listings
+from tests.upgrade.installs import FIRST_WITH_IMAGES, Install
+
+BACK_UP, RESTORE = listings("docs/operating.md", "sh")[:2]
+CLUSTER = 'directory = "cluster"\nspeed = 20\n'
+pytestmark = pytest.mark.long
+
+
+def shell(folder, *scripts, launcher=()):
+    """The manual's own blocks stop by themselves, so they run without `-e`, as in an operator's shell."""
+    text = "\n".join(scripts).replace("/var/lib/ebbtide", f"{folder}/cluster").replace("/backup/", f"{folder}/")
+    path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
+    environment = os.environ | {"PATH": path, "EBBTIDE_CLUSTER": f"{folder}/cluster"}
+    ending = "trap 'ebbtide down --now >&2' EXIT\n"
+    return subprocess.run(
+        [*launcher, "bash", "-c", ending + text], cwd=folder, env=environment, capture_output=True, text=True
+    )
+
+
+def test_a_restore_brings_a_job_back_onto_a_volume_within_the_directory(tmp_path):
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    (tmp_path / "case").mkdir()
+    before = """
+    ebbtide up cluster.toml && ebbtide down && cp -a cluster/checkpoints volume || exit
+    mount --bind volume cluster/checkpoints && ebbtide up -C cluster || exit
+    (cd case && ebbtide run -n 1 --name one -- echo the answer) >&2 || exit
+    """
+    after = "ebbtide logs one && mountpoint cluster/checkpoints"
+    launcher = ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() else [])]
+    done = shell(tmp_path, before, BACK_UP, "ebbtide delete one || exit", RESTORE, after, launcher=launcher)
+    assert done.returncode == 0 and "the answer" in done.stdout, done.stderr
+
+
+def test_a_backup_that_fails_stops_and_is_never_restored(tmp_path):
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    full_disk = "cp() { return 1; }"
+    done = shell(
+        tmp_path, "ebbtide up cluster.toml", full_disk, BACK_UP, "echo backup $?; unset cp", RESTORE, "echo restore $?"
+    )
+    assert done.stdout.endswith("backup 1\nrestore 1\n"), done.stderr
+    assert (tmp_path / "cluster/deployment.json").exists()
+
+
+def test_the_backup_of_an_upgrade_opens_in_the_old_release(wheel_of, tmp_path):
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    (tmp_path / "case").mkdir()
+    old = Install(tmp_path / "old", wheel_of(FIRST_WITH_IMAGES))
+    with old.up(tmp_path):
+        old.ebbtide("run", "-C", "../cluster", "-n", 1, "--name", "one", "--", "true", cwd=tmp_path / "case")
+    without_the_start = RESTORE.partition("  ebbtide up")[0] + ")"
+    done = shell(tmp_path, BACK_UP, "[ $? = 0 ] || exit 1", without_the_start)
+    assert done.returncode == 0, done.stderr
+    with old.up(tmp_path):
+        old.ebbtide("status", "-C", "cluster", "one", cwd=tmp_path)
