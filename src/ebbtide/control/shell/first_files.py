@@ -4,6 +4,7 @@ Only the finished copy is recorded. So a new leader begins again, and what the o
 """
 
 import asyncio
+import logging
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
@@ -24,13 +25,20 @@ _LOOK_EVERY_S = 0.2
 _RETRY_S = 5.0
 _AT_ONCE = 4
 
+log = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class _Source:
-    """The completed job whose files another starts from."""
+    """The job whose files another starts from."""
 
-    final: CheckpointRef
+    record: records.JobRecord
     provenance: trust.Provenance
+
+    @property
+    def final(self) -> CheckpointRef | None:
+        """Any other checkpoint could hold half-written files."""
+        return self.record.checkpoints[-1] if self.record.state == "completed" else None
 
 
 @dataclass
@@ -63,9 +71,11 @@ class FirstFiles:
         loop, outcome, cause = asyncio.get_running_loop(), None, "it has been deleted"
         try:
             source = await self._source(job.submitted.files_from or "")
-            if source and not self._may_read(job.owner, source):
+            if source and source.final is None:
+                cause = "it has not completed"
+            elif source and not self._may_read(job.owner, source):
                 cause = f"{job.owner} may no longer read that job"
-            elif source:
+            elif source and source.final:
                 outcome = await loop.run_in_executor(self.threads, copy_files, self.blobs, source.final, job.full_id)
             if self._is_deleted(job):
                 await asyncio.to_thread(lambda: self.blobs.delete(self.blobs.keys(folder_of(job.full_id))))
@@ -73,6 +83,9 @@ class FirstFiles:
             return await asyncio.sleep(_RETRY_S)
         except (DamagedError, OlderJobError) as error:
             cause = str(error)
+        except Exception as error:  # every leader would meet it, so it must end this job and not the term
+            log.exception("the files for job %s cannot be copied", job.id)
+            cause = f"the controller failed to copy them: {error!r}"
         taken_from = source.provenance if outcome and source else None
         await self.apply(lambda now: self.core.files_copied(now, job, outcome or cause, taken_from))
 
@@ -87,7 +100,7 @@ class FirstFiles:
     async def _source(self, full_id: str) -> _Source | None:
         id, catalogue = plain_id(full_id), Catalogue(self.blobs)
         if job := self.core.jobs.get(id):
-            return _Source(job.record.checkpoints[-1], job.provenance) if job.full_id == full_id else None
+            return _Source(job.record, job.provenance) if job.full_id == full_id else None
         query = self.core.archiver.query(id, None)
         try:
             entry = await asyncio.to_thread(catalogue.find, query) if query else None
@@ -98,6 +111,4 @@ class FirstFiles:
         loaded = records.Loaded((await asyncio.to_thread(catalogue.load, entry)).records)
         submitted, record = loaded.one(f"specs/{id}", records.SpecRecord), loaded.one(f"jobs/{id}", records.JobRecord)
         users = self.core.users
-        return _Source(
-            record.checkpoints[-1], trust.provenance(submitted, record, users.is_operator, bool(users.records))
-        )
+        return _Source(record, trust.provenance(submitted, record, users.is_operator, bool(users.records)))
