@@ -25,12 +25,12 @@ def note(root: Path, job: str, listing: Listing) -> None:
         and not (is_placeholder(entry) and entry.target == name)
     ]
     if paths and listing.is_in_place:
-        (file := later_names(str(root), job)).parent.mkdir(exist_ok=True)
+        (file := later_names(str(root), job)[-1]).parent.mkdir(exist_ok=True)
         file.write_bytes(b"\0".join(paths))
 
 
 def forget(root: Path, job: str) -> None:
     """For when the folder has no such file any longer."""
     with suppress(OSError):
-        (file := later_names(str(root), job)).unlink()
+        (file := later_names(str(root), job)[-1]).unlink()
         file.parent.rmdir()
