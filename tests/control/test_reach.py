@@ -93,6 +93,7 @@ def test_a_suspension_is_not_called_off_while_its_checkpoint_is_being_stored(tro
     coordinator = world.coordinator(job)
     monkeypatch.setattr(coordinator, "_iterate", lambda *_: None)
     coordinator.is_storing, coordinator.trouble = True, trouble and Trouble(trouble)
+    coordinator.is_advancing = not trouble
     world.run(2)
     world.commands.suspend(world.now, world.key(), job)
     world.run(60)

@@ -310,7 +310,7 @@ def test_down_names_a_job_that_could_not_save(start_cluster, tmp_path):
         eventually(lambda: client.job(job).iteration)
     (folder,) = found_under(cluster.directory, f"jobs/{job}.*")
     (folder / "state").touch()  # a file, where its checkpoints need a folder
-    assert f"{job} ran out of time" in run_command("down", "-C", cluster.directory, cwd=tmp_path).stderr
+    assert f"{job} ran out of time" in run_command("down", "-C", cluster.directory, cwd=tmp_path, status=1).stderr
 
 
 def test_down_names_a_machine_that_is_lost_before_its_job_has_saved(start_cluster):

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from ebbtide.runtime import store_calls, store_io
+from ebbtide.runtime import retrying, store_calls
 from ebbtide.runtime.store_settings import open_store
 from ebbtide.store import directory
 from ebbtide.store.blobs import BlobsError
@@ -45,7 +45,7 @@ def test_a_call_that_never_returns_counts_as_failing_if_the_probe_hangs_too(is_c
 
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_uploads_that_time_out_count_only_against_a_machine_that_is_cut_off(is_cut_off, hear, monkeypatch):
-    monkeypatch.setattr(store_io, "FIRST_RETRY_S", 0.0)
+    monkeypatch.setattr(retrying, "FIRST_RETRY_S", 0.0)
     blobs, delays = MemoryBlobs(), []
     blobs.down = is_cut_off
     failures, _ = hear(lambda: write_probe(blobs, "j"))
@@ -54,5 +54,5 @@ def test_uploads_that_time_out_count_only_against_a_machine_that_is_cut_off(is_c
         if len(delays) < 3:
             raise BlobsError("timed out")
 
-    store_io.retry_until_answered(Network(), upload, delays.append)
+    retrying.retry_until_answered(Network(), upload, delays.append)
     assert failures == ["timed out" if is_cut_off else None] * 3 + [None] and not blobs.objects

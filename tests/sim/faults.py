@@ -200,8 +200,8 @@ class Faults:
         self._hold("slow records", lambda on: setattr(self.world.records, "delay_s", delay_s * on))
 
     @fault(3)
-    def stop_store(self):
-        self._hold("store", lambda on: setattr(self.world.ground.blobs, "down", on))
+    def stop_store(self, for_s=None):
+        self._hold("store", lambda on: setattr(self.world.ground.blobs, "down", on), for_s)
 
     @fault(1)
     def lose_store_replies(self):

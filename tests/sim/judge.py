@@ -216,14 +216,18 @@ class Judge:
         demand(fits, "%s %s %d workers with whole cores and %d that share", machine, verb, shares[False], shares[True])
 
     def _serves(self, agent):
-        """Whether the agent has a part in an attempt that iterates, or is in a first or last round of any length."""
+        """Whether the agent has a part in an attempt that iterates, or saves, or is in a first or last round."""
         attempts = {(task.order.job, task.order.term) for task in agent.tasks if self._has_a_part(task.order)}
         for order in [task.order for task in self.world.tasks() if (task.order.job, task.order.term) in attempts]:
             task, attempt = self.jobs[order.job].tasks[order.task], self.jobs[order.job].attempts[order.term]
             moving = self.kernel.now - attempt.iterated_at < 5 or not task.has_iterated or attempt.in_last_round
-            if task.in_charge and not task.broken and moving:
+            if task.in_charge and not task.broken and (moving or self._saves_its_last(order)):
                 return True
         return False
+
+    def _saves_its_last(self, order):
+        """Whether the attempt has stopped iterating, and the store is taking its work at this very time."""
+        return self.kernel.now - self.world.ground.sent_at.get((order.job, order.term), 0.0) < 5
 
     def _has_a_part(self, order):
         """A worker that has handed off its blocks has none, though it lives until a controller dismisses it."""

@@ -77,6 +77,7 @@ class Ground:
         self.given = {}  # by job, machine, stamp and rank: when a keeper took those bytes, and the bytes
         self.fetched = []  # the asking machine, the keeper's, and the rank
         self.unanswered = set()  # the job, the keeper's machine and the stamp, where a fault has stopped a read
+        self.sent_at = {}  # by job and attempt: when a slow upload last moved bytes
         self.history = []
         self.watchers = []  # each is called with (task, action) before the action is carried out
         self.is_store_shared = False  # it takes one chunk at a time, and not any number

@@ -444,7 +444,7 @@ def test_a_failure_is_reported_though_its_copy_cannot_be_saved(trouble, tell):
         for machine in copy.holders:
             story.spoil(machine, "flipped")
     else:
-        story.upload_s = 1000
+        story.world.ground.blobs.down = True
     fail_in_a_step(story)
     story.world.until(lambda: story.record.state == "failed", within_s=15 + RESCUE_S * (trouble == "no store"))
     assert (story.record.saved, story.record.error) == (saved, "ValueError: a bug")

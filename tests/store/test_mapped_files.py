@@ -10,7 +10,7 @@ import pytest
 
 from ebbtide.control import store_io
 from ebbtide.control.core.store_requests import DeleteKeys, ListUnneeded, OlderJobs, Unneeded
-from ebbtide.runtime.store_io import _Upload
+from ebbtide.runtime.uploading import Upload
 from ebbtide.store import directory, mapped_files
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
@@ -314,5 +314,5 @@ def test_an_upload_does_not_wait_to_mend_a_pack_that_cannot_be_written(blobs, li
     blobs.delete([spoiled])
     monkeypatch.setattr(blobs, "put", put)
     network = SimpleNamespace(call_store=lambda call: call())
-    upload = _Upload(lambda: blobs, network, on_trouble=lambda cause: pytest.fail(f"it waits: {cause}"))
+    upload = Upload(lambda: blobs, network, on_trouble=lambda cause: pytest.fail(f"it waits: {cause}"))
     assert all(contents(blobs, mapped_files.store_for_all_jobs(upload, "second", libraries)))

@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from ebbtide.runtime import store_io
+from ebbtide.runtime.uploading import Upload
 from ebbtide.store import s3, s3_endpoints
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, DeniedError, MissingBlobError, S3Spec, StoreFullError
@@ -189,7 +189,7 @@ def test_a_head_that_is_asked_to_slow_down_is_no_failure_though_it_has_no_body(s
 
 def test_a_failed_write_of_an_upload_is_repeated_without_the_others(server):
     server.first, blobs, troubles = [(200, b""), *[error(500, "InternalError")] * 2], server.blobs(), []
-    upload = store_io._Upload(lambda: blobs, Network(), troubles.append)
+    upload = Upload(lambda: blobs, Network(), troubles.append)
     CheckpointStore(upload, "j").store(1, 1, [Piece("state", 0, memoryview(b"x"))])
     paths = [path for _, path, _ in server.requests]
     assert (len(paths), len(set(paths)), len(troubles)) == (4, 2, 1)

@@ -126,11 +126,22 @@ def leave(client: Client, job: str, signals: StopSignals, has_hung_up: bool = Fa
     try:
         if (status := status_if_any(client, job)) is None or status.has_stopped:
             return status
-        say(f"cancelling {job}, which saves its work first")
-        return client.cancel(job)
+        return _cancel(client, job)
     except (ClientError, Signalled):
         say(f"{job} may still be running, and billed. End it with `ebbtide cancel {job}`")
         return None
+
+
+def _cancel(client: Client, job: str) -> api.JobStatus:
+    """Only Ctrl-C gives the save up. After any other signal the job goes on saving, and is then cancelled."""
+    say(f"cancelling {job}, which saves its work first")
+    try:
+        return client.cancel(job)
+    except Signalled as signalled:
+        if signalled.number != signal.SIGINT:
+            raise
+    say(f"giving up the save of {job}, which keeps its last checkpoint")
+    return client.with_patience(0).cancel(job, now=True)
 
 
 def _remarks_on_end(job: api.JobStatus) -> list[str]:

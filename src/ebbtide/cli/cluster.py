@@ -143,6 +143,7 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
     """Save and suspend running jobs, release machines and stop every service.
 
     Jobs and results are there again after `ebbtide up`, and `ebbtide resume --all` continues the jobs.
+    It waits for as long as their saves advance. The exit status is 1 if a job had to stop without saving.
     """
     from ebbtide.cluster import deployment
     from ebbtide.cluster.other_users import other_users
@@ -190,6 +191,8 @@ def down(erase: bool, now: bool, place: Path | None) -> None:
         click.echo(f"What it stored in {' and '.join(outside)} is still there. No other cluster will read it.")
     if others:
         click.echo(f"Its checkpoint folder was kept because these clusters have used it too: {', '.join(others)}.")
+    if outcome.unsaved and not now:
+        raise SystemExit(1)
 
 
 @click.command()

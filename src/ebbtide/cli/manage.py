@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, get_args
 
 import click
@@ -193,13 +194,18 @@ def resume(client: Client, jobs: tuple[str, ...], all_stopped: bool, wait: bool,
 
 @click.command()
 @click.argument("jobs", metavar="JOB...", nargs=-1, required=True)
+@click.option("--now", is_flag=True, help="Do not wait for running jobs to save. They keep their last checkpoints.")
 @with_client
-def cancel(client: Client, jobs: tuple[str, ...]) -> None:
+def cancel(client: Client, jobs: tuple[str, ...], now: bool) -> None:
     """End jobs, and free their workers.
 
-    A running job saves first, for 15 s at most. It keeps its checkpoints, and `ebbtide resume` continues it.
+    A running job saves first, however long that takes. It keeps its checkpoints, and `ebbtide resume` continues it.
     A pattern, such as 'case-*', means all your unfinished jobs whose names match.
     """
     unfinished = set(get_args(api.JobState)) - api.ENDED
-    for found in _each(client.select(*jobs, states=unfinished, older=True), client.cancel):
-        _print_state(found)
+    chosen = client.select(*jobs, states=unfinished, older=True)
+    for found in _each(chosen, partial(client.cancel, now=now, wait=False)):
+        is_saving = found.stop_cause == "cancel"
+        if is_saving:
+            output.remark(f"{found.id} is still saving. `ebbtide cancel --now {found.id}` gives that work up.")
+        _print_state(_wait_while(client, found, {"suspending"}, "Cancelling") if is_saving else found)

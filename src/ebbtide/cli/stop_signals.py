@@ -16,6 +16,9 @@ ECHO_S = 0.25
 class Signalled(BaseException):
     """Raised in the main thread, wherever it is."""
 
+    def __init__(self, number: int) -> None:
+        self.number = number
+
 
 class StopSignals:
     def __init__(self) -> None:
@@ -47,6 +50,6 @@ class StopSignals:
             self.first, self._first_at = number, time.monotonic()
             self.has_come.set()
             if self.first_interrupts:
-                raise Signalled
+                raise Signalled(number)
         elif number != signal.SIGHUP and time.monotonic() > self._first_at + ECHO_S:
-            raise Signalled
+            raise Signalled(number)

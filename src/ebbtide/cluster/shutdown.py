@@ -139,8 +139,8 @@ def _stop_jobs(
 def _await_saving(client: Client, report: Callable[[str], None], waited: dict[str, tuple[int, str]]) -> list[str]:
     """Adds to `waited` each job's iteration when first seen, and its last reason.
 
-    `tuning.suspend_s` bounds the wait. It ends sooner if the store has no room for any of the jobs that are left, and
-    then those are returned.
+    The controller ends a stop whose save no longer advances. The wait ends sooner if the store has no room for any of
+    the jobs that are left, and then those are returned.
     """
     full_since, began = None, time.monotonic()
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:

@@ -28,6 +28,10 @@ STALL_S = 4.0  # a keeper that moves no byte for this long is passed over
 END = b"."  # shows that the worker has lived, and left its pages unchanged, while the keeper read them
 
 
+class SilentKeeperError(KeeperError):
+    """A keeper has not answered. Its machine may only be busy."""
+
+
 class Reply(Struct, frozen=True, array_like=True):
     refusal: str = ""
     cpu_s: float = 0.0  # that the keeper has spent on the call
@@ -88,7 +92,7 @@ class RemoteKeepers:
                     if self._idle.setdefault((machine, address), (stream, time.monotonic()))[0] is stream:
                         on_failure.pop_all()
         except (BlockingIOError, TimeoutError):
-            raise KeeperError(f"it did not answer for {STALL_S:g} s") from None
+            raise SilentKeeperError(f"it did not answer for {STALL_S:g} s") from None
         except OSError as error:
             raise KeeperError(str(error)) from None
 

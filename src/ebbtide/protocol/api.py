@@ -76,7 +76,7 @@ MAX_PAGE = 2000  # jobs in one page of a list
 NO_SUCH_UPLOAD = "no_such_upload"  # the `Problem.code` of a submission whose `upload_of` does not have its files
 DIFFERENT_JOB = "different_job"  # the `Problem.code` of a submission whose key has made another job
 COPY_S = 1800.0  # how long a submission waits for the state that it starts from, or for another's upload of its files
-CANCEL_S = 15.0  # how long a cancellation waits for the job to save
+CANCEL_S = 15.0  # how long a cancellation waits for a save to begin
 
 JobState = Literal[
     "queued", "starting", "running", "recovering", "suspending", "suspended", "completed", "failed", "cancelled"
@@ -455,6 +455,12 @@ class Resume(Struct, frozen=True, forbid_unknown_fields=True):
     new_arithmetic: bool = False  # it may go on with machines that compute differently from those that saved it
     folders: Folders | None = None  # as in `JobSpec`
     unsaved: tuple[str, ...] = ()  # these are added to the job's
+
+
+class Cancel(Struct, frozen=True, forbid_unknown_fields=True):
+    """How a job is cancelled."""
+
+    now: bool = False  # it does not save first, and keeps its last checkpoint
 
 
 class MachineView(Struct, frozen=True):

@@ -103,7 +103,7 @@ class Keepers:
         if self.awaits_holder(job):
             return None
         holders = sorted(self._ledger.reachable.intersection(copy.holders), key=lambda one: (self._is_going(one), one))
-        will_stop = record.failing or (record.state == "suspending" and not job.stopping.is_on_request)
+        will_stop = record.failing or (record.state == "suspending" and not job.stopping.may_be_called_off)
         return holders[0] if holders and (will_stop or self._is_going(holders[-1])) else None
 
     def follow(self, job: Job, found: Iterable[str] = ()) -> None:

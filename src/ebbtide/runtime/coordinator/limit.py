@@ -1,7 +1,8 @@
 """Keeps a job to its limit on time or cost while no controller is there to suspend it.
 
 At the limit the job saves, and then stands still. A machine stays on for `ABANDONED_S` after the last renewal of its
-lease, so the job stops renewing leases that long before it will have saved.
+lease, so the job stops renewing leases that long before it expects to have saved. A save that takes longer renews
+them again, for as long as it advances.
 """
 
 import math
@@ -27,7 +28,12 @@ class Limit:
     @property
     def is_overrun(self) -> bool:
         """Whether the job has tried in vain to save at its limit, and its machines will soon power off."""
-        return self.owes_checkpoint and self._left_s < -LAST_TRIES_S
+        return self.owes_checkpoint and self.is_long_past
+
+    @property
+    def is_long_past(self) -> bool:
+        """Whether a save that is still under way has outlasted the time that was allowed for it, or soon will."""
+        return self._left_s < -LAST_TRIES_S
 
     def update(self, left_s: float, iteration_s: float, store_s: float) -> None:
         """`left_s` is infinite if there is no limit, or there is a controller."""

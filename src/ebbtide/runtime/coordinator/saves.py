@@ -34,6 +34,7 @@ class Save:
     stopped: bool = False
     unused_libraries: tuple[str, ...] = tuple(OPTIONAL)
     is_given_up: bool = False
+    was_delayed: bool = False  # by trouble with the store, so its time says nothing of the store's load
     paid_off_s: float = 0.0  # after this long, the processor time that it took is within every worker's shares
     priority: UploadPriority | None = None  # as the workers were last told
     paced_at: float = 0.0

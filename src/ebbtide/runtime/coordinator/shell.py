@@ -55,9 +55,9 @@ class CoordinatorShell(Shell):
     def __init__(self, context: TaskContext, history: History) -> None:
         super().__init__(context, history)
         order, launch = context.order, context.launch
-        self._core = Coordinator(order, launch.spec, launch.speed, _now())
+        self._core = core = Coordinator(order, launch.spec, launch.speed, _now())
         self._store_io = BackgroundStore(
-            context, _timed(self._core.on_store_delayed), _timed(self._core.on_damaged), self._act
+            context, _timed(core.on_store_delayed), _timed(core.on_damaged), core.on_store_advanced, self._act
         )
         label = target_name(order.term, order.task)
         self._uplink = Uplink(
@@ -126,7 +126,7 @@ class CoordinatorShell(Shell):
             case FetchManifest(ref, most_bytes):
                 io.start(lambda store: io.answer(_timed(core.on_manifest), *_reopen(store, ref, most_bytes)))
             case Commit(draft):
-                io.start(lambda store: io.answer(_timed(core.on_committed), *store.commit(draft)))
+                io.upload(id(draft), lambda store: io.answer(_timed(core.on_committed), *store.commit(draft)), None)
             case WriteMarker(ref, replaced, offer):
                 io.start(
                     lambda store: io.answer(

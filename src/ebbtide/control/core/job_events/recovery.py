@@ -72,7 +72,10 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
         _await_code(job, now, error)
         return
     if loss is None or record.restore == job.submitted.origin:
-        fail(job, now, error)
+        if job.has_unsaved_copy and job.attempt.phase == "starting" and not record.only_saves:  # so it had no rescue
+            _fail_after_saving_copy(job, now, "it has failed", error, error[:TEXT_CHARS])
+        else:
+            fail(job, now, record.failing or error)
         return
     record.rollbacks += 1
     job.work.keep_output(loss.iteration, loss.output)
@@ -101,8 +104,9 @@ def roll_back(job: Job, now: float) -> None:
     # With no controller, a limit ends the job's machines.
     if not (broken.damaged or is_saving_copy) and (limit := job.limit_reached(now)):
         job.log.event(now, "limit", f"it has reached {limit}, and attempt {record.term} has ended: {broken.cause}")
-        stops.stop(job, now, "limit", save=False)
-        return
+        stops.stop(job, now, "limit", save=(is_saving_copy := stops.awaits_copy(job)))
+        if not is_saving_copy:
+            return
     lost = sorted(job.tasks.lost().items(), key=lambda item: item[1].blame != "job")
     losses: dict[tuple[str, str | None], str] = {}  # one for each machine and cause
     for number, task in lost:
@@ -124,7 +128,7 @@ def roll_back(job: Job, now: float) -> None:
         _lose_copy(job, record.copy)
         _try_again(job, now, f"its fast copy is lost: {cause}")  # this is still the same rollback
         return
-    elif record.only_saves:
+    elif record.only_saves or job.attempt.saves_copy:
         _try_again(job, now, cause)
         return
     else:
@@ -142,11 +146,11 @@ def roll_back(job: Job, now: float) -> None:
         _count_failed_restore(job, now, broken)
     if reason := backoff.reason_to_give_up(record, job.context.tuning.max_rollbacks):
         error = f"{reason}; the last: {cause}" + (f"\n{job.attempt.crash}" if job.attempt.crash else "")
-        if not job.has_unsaved_copy:
+        if job.has_unsaved_copy:
+            _fail_after_saving_copy(job, now, reason, error, cause)
+        else:
             fail(job, now, error)
-            return
-        record.failing = error[:_ERROR_CHARS]
-        job.log.event(now, "saving", f"{reason}, but takes one more attempt to save its fast copy")
+        return
     _try_again(job, now, cause)
 
 
@@ -200,6 +204,12 @@ def search_done(job: Job, now: float, search: Adopt, found: CheckpointRef | None
             job.requeue(now, "a later checkpoint was found")  # only a new attempt may change where it begins
 
 
+def _fail_after_saving_copy(job: Job, now: float, reason: str, error: str, cause: str) -> None:
+    job.record.failing = error[:_ERROR_CHARS]
+    job.log.event(now, "saving", f"{reason}, but takes one more attempt to save its fast copy")
+    _try_again(job, now, cause)
+
+
 def _await_code(job: Job, now: float, cause: str) -> None:
     """The store may be being copied back, so the job waits with no machines until `GivenUpSearch` finds it."""
     _count_failure(job, now, "machine")
@@ -238,7 +248,7 @@ def _try_again(job: Job, now: float, cause: str) -> None:
         why = "its ranks were not traced, so what they changed outside its directory cannot be undone"
         fail(job, now, f"{cause}; {why}. Put any such files back, and `ebbtide resume` runs it again")
         return
-    if record.only_saves:
+    if record.only_saves or job.attempt.saves_copy:
         job.log.event(now, "saving", f"attempt {record.term} has ended: {cause}")
     else:
         job.log.event(now, "rollback", f"attempt {record.term} broke near iteration {record.iteration}: {cause}")

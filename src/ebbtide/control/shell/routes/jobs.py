@@ -132,9 +132,10 @@ async def resume(call: Call) -> api.JobStatus:
 
 
 async def cancel(call: Call) -> api.JobStatus:
-    """Saves the job and ends it."""
+    """Saves the job and ends it, or with `{now: true}` only ends it. A long save goes on after the answer."""
+    body = await call.body(api.Cancel) if call.request.body_exists else api.Cancel()
     try:
-        job = await apply_to_job(call, lambda now: call.commands.cancel(now, call.key, call.name))
+        job = await apply_to_job(call, lambda now: call.commands.cancel(now, call.key, call.name, save=not body.now))
     except DeletedError as deleted:
         return deleted.answer
     await call.leader.until(job.id, lambda: job.record.stop_cause != "cancel", api.CANCEL_S + _CANCEL_MARGIN_S)
