@@ -193,6 +193,18 @@ def test_a_silent_keeper_is_passed_over(pool, monkeypatch):
     assert pool.write((1, 2)).ranks[0].holders == ["partner"]
 
 
+def test_a_holder_that_is_silent_for_a_while_is_asked_again_if_no_other_has_the_rank(pool, monkeypatch):
+    written, get, silences = pool.write((1, 1)), pool.keepers.get, [client.SilentKeeperError("it did not answer")] * 2
+
+    def get_late(*request):
+        if silences:
+            raise silences.pop()
+        return get(*request)
+
+    monkeypatch.setattr(pool.keepers, "get", get_late)
+    assert pool.read(written, "partner") == pool.rank
+
+
 def test_a_worker_that_wakes_in_the_middle_of_an_old_copy_spoils_no_newer_one(pool):
     keeper, hashes = pool.machines["own"]._by_job["a"][0], bytes(range(160))
     with pytest.raises(KeeperError, match="gone past"), keeper.receiving(Put((1, 1), 0, 1, None, hashes, b"")) as late:
