@@ -167,6 +167,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [How often a fleet may save](save-interval.md)
 - [Turns at the checkpoint store](turns-at-the-store.md)
 - [Saves that outlive their workers](saves-outlive-workers.md)
+- [Only a save that has stopped advancing is given up](saves-that-advance.md)
 - [Keeping the work of jobs that stop](saved-work.md)
 - [Storing ranks' images](storing-images.md)
 - [Storing fewer bytes](fewer-stored-bytes.md)

@@ -30,7 +30,7 @@ class Tuning(Struct, frozen=True, forbid_unknown_fields=True):
     mass_silence_s: float = 120.0  # how long the controller suspects its own network if most machines go silent
     coordinator_s: float = 15.0  # a job whose coordinator is silent for this long rolls back
     start_s: float = 300.0  # the same limit for a job that is starting
-    suspend_s: float = 300.0  # how long a suspension waits for its checkpoint before it is called off
+    suspend_s: float = 300.0  # how long a stop waits for a save that does not advance; a suspension is then called off
     save_every_s: float = SAVE_EVERY_S  # the least time between a job's checkpoints
     save_share: float = SAVE_SHARE  # the share of a core that saving may take before checkpoints are spaced out
     max_rollbacks: int = 10  # a job fails after this many crashes in a row without progress
