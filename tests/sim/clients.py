@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 from msgspec import structs
 
+from ebbtide.control.core.trust import Provenance
 from ebbtide.job.spec import JobSpec, Limits, Program
 from ebbtide.protocol.api import ScaleStatus, job_id
 from ebbtide.protocol.control import FileRules
@@ -69,6 +70,7 @@ class Client(Process):
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
         known.submitted = SimpleNamespace(code_checksum="checksum")
         known.files = FileRules()
+        known.provenance = Provenance("operator", {}, is_isolated=False, has_others_work=False)
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
     def ask(self, verb, *args, then=None):
