@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 
+from ebbtide.base.linked_data import linked_from
 from ebbtide.base.tomlfile import from_table
 from ebbtide.cluster import ClusterConfig, ClusterError, ConfigError, attach, configure, deployment
 from ebbtide.cluster.services import stop_all
@@ -147,3 +148,27 @@ def test_erasing_a_cluster_of_several_hosts_names_their_copies(tmp_path):
     cluster = configured(tmp_path / "cluster", replicated=True, **places)
     left = " ".join(deployment.stored_elsewhere(cluster.deployment))
     assert all(name in left for name in (*hosts, "head.invalid", str(cluster.directory)))
+
+
+def test_erasing_leaves_the_users_folders_whose_names_this_cluster_does_not_use(tmp_path):
+    (tmp_path / "shared").mkdir()
+    cluster = configured(tmp_path / "project", replicated=True, stores={"shared": str(tmp_path / "shared")})
+    names = {"checkpoints", "records", "job-directories", "join.json"}
+    for name in names:
+        (cluster.directory / name).mkdir()
+        (cluster.directory / name / "notes").touch()
+    run_command("down", "--erase", "-C", cluster.directory, cwd=tmp_path)
+    assert {path.parent.name for path in cluster.directory.glob("*/notes")} == names
+    assert {path.name for path in cluster.directory.iterdir()} == names
+
+
+@pytest.mark.parametrize(
+    "inner", ["services/garage-0/data/blocks", "services/etcd-1/data/member/wal", "checkpoints/jobs", "services/reaper"]
+)
+def test_data_that_is_linked_to_another_disk_is_backed_up_and_hidden(tmp_path, inner):
+    cluster, disk = configured(tmp_path / "cluster", replicated=inner.startswith("services")), tmp_path / "disk"
+    (link := cluster.directory / inner).mkdir(parents=True, exist_ok=True)
+    link.symlink_to(link.rename(disk))
+    (disk / "loop").symlink_to(disk)
+    assert deployment.data_folders(cluster.deployment) == [cluster.directory, disk]
+    assert disk in linked_from(cluster.directory / inner.partition("/")[0])

@@ -13,15 +13,25 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Struct, structs
 
-from ebbtide.base.cluster_files import CHECKPOINTS, OURS, RECORD, SERVICES, UNFINISHED
+from ebbtide.base.cluster_files import (
+    CHECKPOINTS,
+    JOB_DIRECTORIES,
+    JOIN_FILE,
+    OURS,
+    RECORD,
+    RECORDS,
+    SERVICES,
+    UNFINISHED,
+)
 from ebbtide.base.folders import make_writable
+from ebbtide.base.linked_data import service_folders, with_linked_folders
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cloud.spec import Ec2Spec
 from ebbtide.cluster.config import ClusterConfig, EtcdConfig
 from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.other_users import other_users
 from ebbtide.cluster.ports import choose_ports
-from ebbtide.cluster.services import SETTINGS, list_services
+from ebbtide.cluster.services import list_services
 from ebbtide.store import disk
 from ebbtide.store.servers.plan import planned_hosts
 
@@ -174,15 +184,31 @@ def records_prefix(deployment: Deployment, etcd: EtcdConfig) -> str:
     return f"{etcd.prefix}{deployment.name}/"
 
 
+def _folder_store(config: ClusterConfig) -> Path | None:
+    """The checkpoint store, if that is a folder."""
+    is_folder = not (config.replicated or config.stores.s3)
+    return Path(config.directory, config.stores.checkpoints or CHECKPOINTS) if is_folder else None
+
+
+def _names_in_use(deployment: Deployment) -> list[str]:
+    """Those of a cluster's names that this one has made. In a project's own folder, any other may be the user's."""
+    config, directory, store = deployment.config, deployment.directory, _folder_store(deployment.config)
+    own_job_directories = directory / JOB_DIRECTORIES / deployment.name
+    is_used = {
+        CHECKPOINTS: bool(store and store.is_relative_to(directory / CHECKPOINTS)),
+        RECORDS: config.uses_sqlite,
+        JOB_DIRECTORIES: config.shared_folder == str(own_job_directories.parent) or own_job_directories.exists(),
+        JOIN_FILE: config.cloud.kind == "hosts",
+    }
+    return [name for name in OURS if is_used.get(name, True)]
+
+
 def data_folders(deployment: Deployment) -> list[Path]:
     """The directory, and the folders outside it in which this host has the deployment's data or settings."""
     directory = deployment.directory
-    named = [*(directory / name for name in OURS), directory / (deployment.config.stores.checkpoints or "")]
-    for service in list_services(directory):
-        named.append(service.folder)
-        if service.kind in ("etcd", "garage"):
-            data = msgspec.json.decode((service.folder / SETTINGS).read_bytes()).get("data", "data")
-            named.append(service.folder / data)
+    named = [*(directory / name for name in _names_in_use(deployment)), *service_folders(directory / SERVICES)]
+    for store in directory / RECORDS, _folder_store(deployment.config):
+        named += with_linked_folders(store) if store else []
     found = {path.resolve() for path in (directory, *named) if not path.is_file()}
     return [directory, *sorted(path for path in found - {directory.resolve()} if found.isdisjoint(path.parents))]
 
@@ -191,11 +217,12 @@ def stored_elsewhere(deployment: Deployment) -> list[str]:
     """The places that hold the deployment's data, and that erasing it leaves alone."""
     config, stores, directory = deployment.config, deployment.config.stores, deployment.directory
     places = list(map(str, data_folders(deployment)[1:]))
+    erased = [directory / name for name in _names_in_use(deployment)]
     if other_users(directory, deployment.name):
         places.append(str(directory / CHECKPOINTS))
     if stores.s3:
         places.append(f"the bucket {stores.s3.bucket}")
-    elif stores.checkpoints and not any(Path(stores.checkpoints).is_relative_to(directory / name) for name in OURS):
+    elif stores.checkpoints and not any(map(Path(stores.checkpoints).is_relative_to, erased)):
         places += [stores.checkpoints] * (stores.checkpoints not in places)
     if stores.etcd:
         places.append(f"the keys under {records_prefix(deployment, stores.etcd)} in etcd")
@@ -225,12 +252,13 @@ def erase(directory: Path) -> None:
 
 def _remove_ours(directory: Path) -> None:
     deployment = read_deployment(directory, UNFINISHED)
+    names = _names_in_use(deployment) if deployment else OURS
     try:
         if shared := _shared_part(deployment):
             _remove(shared)
-        if not other_users(directory, deployment.name if deployment else None):
+        if CHECKPOINTS in names and not other_users(directory, deployment.name if deployment else None):
             _remove(directory / CHECKPOINTS)  # first, since the records show whose its jobs are
-        for name in OURS:
+        for name in names:
             if name != CHECKPOINTS:
                 _remove(directory / name)
     except OSError as error:
