@@ -6,19 +6,23 @@ local disk all of this does nothing. See journal/files-on-a-network-file-system.
 """
 
 import errno
+import fcntl
 import os
+import stat
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from typing import TypeVar
 
-from ebbtide.base import file_systems, linux
+from ebbtide.base import closed_files, file_systems, linux
+from ebbtide.base.beneath import pinned
 
 _T = TypeVar("_T")
 StrPath = str | os.PathLike[str]
 
 GONE = (errno.ENOENT, errno.ESTALE)  # the second is a file server's answer about a file that another host has removed
 _HALF_MADE = (*GONE, errno.EEXIST, errno.ENODATA)
+_MOST_VERSIONS = 10_000
 _RETRY_PAUSES_S = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0)
 
 
@@ -38,7 +42,8 @@ class Lookups:
     def __init__(self, top: StrPath) -> None:
         self._below = os.path.join(top, "")
         self.is_remote = not file_systems.is_local(self._below)
-        self._is_fuse = self.is_remote and file_systems.is_fuse(self._below)
+        self.is_fuse = self.is_remote and file_systems.is_fuse(self._below)
+        self._versions: dict[int, tuple[int, int, int]] = {}  # by inode, for `refresh_contents`
 
     def covers(self, path: StrPath) -> bool:
         """Whether the path needs refreshing."""
@@ -57,7 +62,7 @@ class Lookups:
             except FileExistsError:
                 pass
             except OSError:
-                if not self._is_fuse:
+                if not self.is_fuse:
                     self.refresh_file(os.path.dirname(path))
 
     def refresh_ways(self, *paths: StrPath) -> None:
@@ -71,10 +76,37 @@ class Lookups:
             self.refresh(name)
 
     def refresh_file(self, handle: str) -> None:
-        """The size, time and cached contents of a file that is held open. `handle` is its link in /proc."""
+        """The size and times of a file that is held open. `handle` is its link in /proc."""
         if self.is_remote:
             with suppress(OSError):  # the next use meets the same error
                 linux.renew_attributes(handle)
+
+    def refresh_contents(self, path: StrPath) -> None:
+        """Drops the cached pages of a file that may have changed, but for mapped ones. Its name has been refreshed.
+
+        NFS does that itself when it sees a new time. FUSE leaves it to the client program, and GlusterFS's keeps a
+        file's old pages for good once `stat-prefetch` is off.
+        """
+        if self.is_fuse and self.covers(path):
+            with suppress(OSError), pinned(os.fspath(path)) as handle:
+                version = (status := os.stat(handle)).st_size, status.st_mtime_ns, status.st_ctime_ns
+                if stat.S_ISREG(status.st_mode) and self._versions.get(status.st_ino) != version:
+                    with open(handle, "rb", buffering=0) as file:
+                        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    if len(self._versions) > _MOST_VERSIONS:
+                        self._versions.clear()
+                    self._versions[status.st_ino] = version
+
+    def read_range(self, handle: str, offset: int, size: int) -> bytes:
+        """Bytes as the server has them, even where a process of this host maps older ones."""
+        if not self.is_fuse or not os.access(handle, os.R_OK):
+            return closed_files.read_range(handle, offset, size)
+        with open(handle, "rb", buffering=0) as file:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # set so late, it stays in the kernel and needs no alignment
+            data = b""
+            while len(data) < size and (more := os.pread(file.fileno(), size - len(data), offset + len(data))):
+                data += more
+            return data
 
     def has_lost_every_name(self, handle: str) -> bool:
         """Of a file that is held open."""

@@ -15,6 +15,7 @@ A rank's files:
     fence                   stops a change to anything that the job does not own
     wall, wall_calls        what a rank may reach if its job is not an operator's
     unchanged_files         lets a repeated `stat` pass without a stop; `appends` does so for a run of writes
+    remote_names            looks past this host's cache of a file server's names; `held_files` does so for a save
     file_calls, file_events tell the job's directory of each change, before it happens
 
 Saving and restoring:

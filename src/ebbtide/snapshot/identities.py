@@ -100,6 +100,7 @@ class Identities:
 
     def save(self, head: Head) -> None:
         head.retired_inodes, head.orders = sorted(self._retired), self._orders | self._restored_orders
+        self._view.remote.refresh_ways(*self._seen)
         for path in [*sorted(self._seen), *self._seen_elsewhere]:
             try:
                 status = os.lstat(path)

@@ -21,6 +21,7 @@ from contextlib import contextmanager, suppress
 from ebbtide.base import file_systems
 from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.base.isolation import ACCOUNT
+from ebbtide.base.lookups import Lookups
 from ebbtide.base.unsaved import covers
 from ebbtide.snapshot import fence, file_identity, pages, procfs, restorable
 from ebbtide.snapshot.errors import Unfit, Unsavable
@@ -154,6 +155,7 @@ def _may_read(tree: Tree, handle: str) -> bool:
 def _is_intact(file: UnsavedFile) -> bool:
     """Whether the name still has the very file, and that is no shorter."""
     path = os.fsdecode(file.path)
+    Lookups(os.path.dirname(path)).refresh(path)
     return file_identity.is_at(path, file.identity) and os.path.getsize(path) >= file.size
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from ebbtide.base import linux
 from ebbtide.base.closed_files import read_range
 from ebbtide.snapshot import runs
 from ebbtide.snapshot.head import Span
@@ -120,6 +121,11 @@ class Plan:
         is_sparse = status.st_size - 512 * status.st_blocks >= WORTH_SEARCHING_BYTES and os.access(path, os.R_OK)
         stretches = {0: 0} | dict(_data_of(path, status.st_size)) if is_sparse else {0: status.st_size}
         return {start: self._add(end - start, partial(_read_file, path, start)) for start, end in stretches.items()}
+
+    def add_open_file(self, pid: int, number: int, size: int) -> dict[int, Span]:
+        """As `add_file`, through the process's own descriptor, for a file that cannot be opened again."""
+        _read_through(pid, number, memoryview(bytearray(min(size, 1))))  # so that the capture fails, and not the copy
+        return {0: self._add(size, partial(_read_through, pid, number))}
 
     def _add(self, size: int, fill: Callable[[memoryview], None]) -> Span:
         self._parts.append((span := Span(self.size, size), fill))
@@ -235,6 +241,19 @@ def _data_of(path: str, size: int) -> Iterator[tuple[int, int]]:
         except OSError as error:
             if error.errno != errno.ENXIO:  # only a hole is left
                 raise
+
+
+def _read_through(pid: int, number: int, view: memoryview) -> None:
+    """Leaves the descriptor's position alone."""
+    with open(linux.pidfd_open(pid), "rb", 0) as process:
+        descriptor, done = linux.pidfd_getfd(process.fileno(), number), 0
+    try:
+        while done < len(view):
+            if not (count := os.preadv(descriptor, [view[done:]], done)):
+                raise OSError("a removed file has shrunk while the rank stood still")
+            done += count
+    finally:
+        os.close(descriptor)
 
 
 def _read_file(path: str, offset: int, view: memoryview) -> None:

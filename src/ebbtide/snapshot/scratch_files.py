@@ -37,5 +37,6 @@ def on_call(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[Named
 def may_be_held_on_another_host(tree: Tree, path: str, removal: Removal | None) -> bool:
     if tree.setup.has_own_job_folder and tree.view.mount_of(path):
         return False
+    tree.view.remote.refresh(f"{tree.setup.temporary}{_VISITED}")
     is_scratch = removal and removal.was_made_in_temporary and not os.path.exists(f"{tree.setup.temporary}{_VISITED}")
     return not is_scratch and file_systems.shares_deleted_files(path)

@@ -30,8 +30,11 @@ def stops(tree: Tree) -> dict[str, When]:
 
 
 def allows_marks(tree: Tree) -> bool:
-    """Without namespaces every path is rewritten, and an isolated rank must not look past the tracer."""
-    return not (tree.plain or tree.setup.wall)
+    """Without namespaces every path is rewritten, and an isolated rank must not look past the tracer.
+
+    On a file server the tracer must refresh each name.
+    """
+    return not (tree.plain or tree.setup.wall or tree.view.remote.has_job_folder)
 
 
 def on_call(tree: Tree, task: Task, arguments: tuple[int, ...], path: NamedPath) -> None:
