@@ -20,6 +20,7 @@ kept checkpoint.
     writers.py         stops a Python job whose blocks write one name, unless it has chosen its `folders`
     older_jobs.py      stops a job that relies on what an earlier release did for its files
     shared_folder.py   the cluster's shared file system
+    cache_trial.py     finds a host whose cache of that file system cannot be bypassed
     room.py            notices a full disk
     errors.py          the ways in which keeping the files can fail
     caches.py          keeps libraries' caches out of the directory

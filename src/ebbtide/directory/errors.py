@@ -26,6 +26,10 @@ class CannotKeepFiles(Exception):
     """No rollback would help, so the job fails, and keeps its saved work."""
 
 
+class StaleCache(CannotKeepFiles):
+    """A host has a cache of the shared folder that cannot be bypassed. Only the operator can turn that off."""
+
+
 class DiskFull(CannotKeepFiles):
     """Unless `JobDirectory.blames_machine`, in which case the job is rolled back."""
 

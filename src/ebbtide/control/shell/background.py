@@ -21,7 +21,7 @@ from ebbtide.control.core.outbox import Batch, StoreRequest
 from ebbtide.control.core.store_requests import Failed
 from ebbtide.control.settings import Settings
 from ebbtide.control.shell.clock import CloudClock
-from ebbtide.control.shell.job_directories import keep_tidy
+from ebbtide.control.shell.job_directories import answer_trials, keep_tidy
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.agent_settings import Bootstrap
 from ebbtide.scheduler.ledger_records import Launch
@@ -81,6 +81,7 @@ class BackgroundIO:
     def tidy_shared_folder(self) -> None:
         if shared := self._core.setup.shared:
             self._spawn(keep_tidy(shared, self._core.jobs, self._resources.blobs, self._still_leads))
+            self._spawn(answer_trials(shared))
 
     def cancel(self) -> None:
         for task in self._tasks:

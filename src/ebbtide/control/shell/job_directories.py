@@ -1,4 +1,4 @@
-"""Makes the cluster's shared folder, and removes the directories of jobs that no longer run.
+"""Makes the shared folder, answers machines' trials of it, and removes the directories of jobs that no longer run.
 
 The checkpoint store has all that a job needs in order to go on, so a removal can cost no more than a rollback.
 """
@@ -6,19 +6,24 @@ The checkpoint store has all that a job needs in order to go on, so a removal ca
 import asyncio
 import itertools
 import logging
+import threading
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from pathlib import Path
 
 from ebbtide.base.folders import remove_tree
 from ebbtide.base.job_ids import plain_id
+from ebbtide.base.lookups import Lookups
 from ebbtide.control.core.job import Job
+from ebbtide.directory import cache_trial
 from ebbtide.directory.attempts import attempts_in, remove_attempts
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.store.blobs import Blobs, BlobsError, is_key
 
 _EVERY_S = 2.0
 _ASKS_STORE_EVERY = 150  # rounds
+_TRIALS_EVERY_S = 0.2
+_TRIALS_AT_ONCE = 16
 
 log = logging.getLogger(__name__)
 
@@ -46,8 +51,27 @@ async def keep_tidy(
         await asyncio.sleep(_EVERY_S)
 
 
+async def answer_trials(shared: SharedFolder) -> None:
+    """See `cache_trial`. A machine asks only if the folder is on a file server, which may be this very host."""
+    root, places = Path(shared.path), threading.Semaphore(_TRIALS_AT_ONCE)
+
+    def answer(folder: Path) -> None:
+        with places, suppress(OSError):  # the machine has had its answer, or will say that it has had none
+            cache_trial.answer(folder)
+
+    while True:
+        try:
+            for folder in await asyncio.to_thread(cache_trial.take_requests, root):
+                threading.Thread(target=answer, args=[folder], daemon=True).start()  # so that none delays an exit
+        except OSError:  # no machine has asked yet
+            await asyncio.sleep(_EVERY_S)
+        await asyncio.sleep(_TRIALS_EVERY_S)
+
+
 def _list(root: Path) -> dict[str, list[int]]:
     root.mkdir(0o700, parents=True, exist_ok=True)
+    if Lookups(root).is_remote:
+        (root / cache_trial.TRIALS).mkdir(exist_ok=True)
     folders = [folder for folder in root.iterdir() if folder.is_dir() and is_key(folder.name)]
     return {folder.name: attempts_in(folder) for folder in folders}
 
