@@ -89,6 +89,26 @@ def test_an_interrupted_run_ends_with_the_files_and_output_of_its_last_moment(cl
         assert restart.startswith(out) and restart.count("\n") - out.count("\n") <= 1  # the kill may fall between them
 
 
+def test_a_run_says_that_its_outside_lock_keeps_it_from_being_saved_and_is_saved_once_it_lets_go(cluster, folders):
+    case, orders = folders
+    variables, work = os.environ | {"EBBTIDE_CLUSTER": str(cluster.directory)}, "do echo step; sleep 0.1; done"
+    script = f"flock {orders}/lock sh -c 'until [ -e {orders}/free ]; {work}'; until [ -e {orders}/end ]; {work}"
+    words = [BIN / "ebbtide", "run", "-n", "1", "--name", "locks", "--unsaved", orders, "--", "sh", "-c", script]
+    said = case.parent / "said"
+    with cluster.client() as client, said.open("w") as err:
+        streams = {"stdin": subprocess.DEVNULL, "stdout": subprocess.DEVNULL, "stderr": err}
+        with subprocess.Popen(words, cwd=case, env=variables, **streams) as run:
+            try:
+                eventually(lambda: f"which a move would free: {orders}/lock" in said.read_text(), PATIENCE_S)
+                before = client.job("locks").saved or 0
+                (orders / "free").touch()
+                eventually(lambda: (client.job("locks").saved or 0) > before, PATIENCE_S)
+                (orders / "end").touch()
+                assert run.wait(PATIENCE_S) == 0 and said.read_text().count("cannot be saved (") == 1
+            finally:
+                run.kill()
+
+
 @pytest.mark.parametrize("stop", ["cancel", "limit"])
 def test_a_python_job_that_is_killed_in_a_step_keeps_its_files_and_resumes_from_its_checkpoint(cluster, folders, stop):
     case, orders = folders

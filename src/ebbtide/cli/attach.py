@@ -13,6 +13,7 @@ from ebbtide.cli import output
 from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.options import job_argument, json_option, with_client
 from ebbtide.cli.outages import UNKNOWN_END, exiting_if_unreachable, following, holding_up_down
+from ebbtide.cli.outside_locks import LockWarning
 from ebbtide.cli.relay import Relay, say
 from ebbtide.cli.standard_input import Forwarder
 from ebbtide.cli.stop_signals import Signalled, StopSignals
@@ -59,6 +60,7 @@ def see_through(
     from ebbtide.cli.syncing import Syncer
 
     began, explain_after_s = time.monotonic(), EXPLAIN_WAIT_S
+    lock_warning = LockWarning(say)
     with following(client, job) as (patient, _):
         relay = Relay(patient, job.id, delivery, all_to_stderr=as_json)
         forwarder, syncer = Forwarder(patient, job.id, signals.has_come), Syncer(patient, job)
@@ -68,6 +70,7 @@ def see_through(
             while not (job.has_stopped or relay.write_error or forwarder.error):
                 syncer.follow(job)
                 job = patient.job(job.id, wait_s=LOOK_EVERY_S)
+                lock_warning.follow(job)
                 if job.state == "queued" and (waited_s := time.monotonic() - began) > explain_after_s:
                     say(f"{job.id} is queued: {job.reason}")
                     explain_after_s = 3 * waited_s

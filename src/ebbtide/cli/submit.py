@@ -34,6 +34,7 @@ from ebbtide.cli.options import (
 )
 from ebbtide.cli.outages import exiting_if_unreachable, following, holding_up_down
 from ebbtide.cli.output import Bar
+from ebbtide.cli.outside_locks import LockWarning
 from ebbtide.cli.results import remark_on_files, show_short_result
 from ebbtide.cli.status import size
 from ebbtide.client import Client, ClientError
@@ -290,7 +291,9 @@ def _follow(client: Client, job: api.JobStatus) -> api.JobStatus:
     with Bar(job.name) as bar:
         relay = threading.Thread(target=_print_logs, args=(client, job.id, bar, follows), daemon=True)
         relay.start()
+        lock_warning = LockWarning(lambda remark: bar.say(f"ebbtide: {remark}"))
         while not job.has_stopped:
+            lock_warning.follow(job)
             running = f"iteration {job.iteration}, {size(job)} workers, load {output.number(job.load)}"
             running += f"; {job.late}" if job.late else ""
             bar.show(running if job.state == "running" else f"{job.state}: {job.reason}")
