@@ -107,7 +107,8 @@ def test_the_script_runs_on_detached_and_as_it_was_submitted(case, tmp_path):
     write(tmp_path, {"case/Allrun": "exit 1\n" * 100, "go": ""})
     eventually(lambda: has_ended(pid), 120)
     assert (case / "reconstructed").read_text() == "11 None\n"
-    assert next(tmp_path.glob("slurm-*.out")).read_text() == "ebbtide: the script has ended with status 0\n"
+    assert next(tmp_path.glob("slurm-*.out")).read_text().endswith("ebbtide: the script has ended with status 0\n")
+    assert "ebbtide" not in (case / "log.solver").read_text()
 
 
 @pytest.mark.parametrize("ranks", [1, 2])
@@ -116,8 +117,8 @@ def test_launchers_at_once_that_append_to_one_file_all_keep_their_lines(case, tm
     step = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo {line} >> table; touch -d @99 table"
     loop = f"for n in a b; do srun -n {ranks} sh -c '{step}' $n > {tmp_path}/$n.log 2>&1 & done"
     write(case, {"farm": f"{loop}\nwait\nsort table > sorted"})
-    pid = int(run_command("batch", "--parsable", "farm", cwd=case).stdout)
-    eventually(lambda: sum("submitted" in log.read_text() for log in tmp_path.glob("?.log")) == 2, 120)
+    pid = int(run_command("batch", "--parsable", "-o", "../out", "farm", cwd=case).stdout)
+    eventually(lambda: sum(log.read_text().count("submitted") for log in tmp_path.glob("out")) == 2, 120)
     write(tmp_path, {"go": ""})
     eventually(lambda: has_ended(pid), 120)
     assert (case / "sorted").read_text() == "".join(f"{line}\n".replace("$0", n) * ranks for n in "ab")
@@ -146,8 +147,8 @@ def test_the_script_goes_on_after_its_programs_own_failure(shared_cluster, case,
     ("words", "why"),
     [
         (["--tag-output", "./solver"], "--tag-output is refused"),
-        (["./absent"], "log.solver says why"),
-        (["sh", "-c", "echo half > solution; echo > $ELSEWHERE"], "log.solver says why"),
+        (["./absent"], "there is no program ./absent"),
+        (["sh", "-c", "echo half > solution; echo > $ELSEWHERE"], "could not be seen through"),
     ],
 )
 def test_the_script_is_stopped_after_a_failure_that_is_not_its_programs(case, tmp_path, monkeypatch, words, why):

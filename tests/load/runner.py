@@ -22,6 +22,7 @@ WRAPPERS = {  # so that ranks are also saved and moved within MPI_Init, after ot
     "staggered": 'r=${PMI_RANK:-$OMPI_COMM_WORLD_RANK}; sleep $r; "$@"; status=$?; sleep $((r * 2)); exit $status',
     "pipeline": 'set -o pipefail; cat | "$@" | cat',
 }
+ON_THE_SCRIPT = re.compile("ebbtide: (stopping the script|the script has ended)")  # its other lines are on the job
 SCRIPT = """#!/bin/bash
 #SBATCH --ntasks={}
 echo begun >> ../trace
@@ -211,7 +212,7 @@ class Runner(User):
 
         while script and not job:
             has_exited = child.poll() is not None
-            job = next((id for id in re.findall(r"\bj[0-9a-f]{10}\b", text("err")) if id not in after), None)
+            job = next((id for id in re.findall(r"\bj[0-9a-f]{10}\b", text("log")) if id not in after), None)
             if has_exited:
                 break
             time.sleep(0.2)
@@ -231,7 +232,8 @@ class Runner(User):
         trace, facts = text("trace").split(), {"began": began, "signalled": signalled}
         if job:
             code = int(trace[1]) if trace[1:] else None  # the script hears of no other ending
-            self.note_end("ran", job, folder, code=code, out=text("out"), err=text("err"), attached=0, **facts)
+            said = "".join(line for line in text("log").splitlines(True) if not ON_THE_SCRIPT.match(line))
+            self.note_end("ran", job, folder, code=code, out=text("out"), err=text("err") + said, attached=0, **facts)
             facts |= {"repeat": [*repeat.communicate(), repeat.returncode], "found": files_in(top / "found")}
             self.status(job)
         facts |= {"trace": text("trace").split(), "code": child.returncode, "err": err + text("err")[-500:]}

@@ -5,6 +5,7 @@ file_systems, lookups whether other hosts see a folder; asking its file server p
 control_groups        dividing processor time among jobs
 beat                  the moments at which a machine's workers do their periodic work
 memory                large buffers, with their pages ready
+batch_variables       how the commands of a batch script find their batch
 job_ids               what tells two jobs with one id apart
 history               the record that each process keeps for the audit
 service, work         how a service starts and ends; long computations that yield to an event loop

@@ -10,18 +10,24 @@ from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.logs import OWN_PREFIX
 from ebbtide.cli.writer import write_some
 from ebbtide.client import Client
+from ebbtide.client.own_output import remarks_descriptor
 from ebbtide.client.splicer import UNSAVED_FOLLOWS
 from ebbtide.job.printed import STDERR, STDOUT
 from ebbtide.protocol import api
 
 
 def say(text: str) -> None:
-    """Prints a remark of Ebbtide's. A closed terminal or pipe must not keep the caller from ending the job."""
+    """Prints a remark of Ebbtide's."""
+    _print_marked(text, remarks_descriptor())
+
+
+def _print_marked(text: str, descriptor: int) -> None:
+    """A closed terminal or pipe must not keep the caller from ending the job."""
     lines = "".join(f"{OWN_PREFIX}{line}\n" for line in output.plain(text).split("\n"))
     left = memoryview(lines.encode(errors="backslashreplace"))
     with suppress(OSError):
         while left:
-            left = left[write_some(STDERR, left) :]
+            left = left[write_some(descriptor, left) :]
 
 
 class Relay:
@@ -67,7 +73,8 @@ class Relay:
                         say(entry.text.rstrip("\n"))
                         self._delivery.note_remark(entry.at)
                 elif is_unsaved and self._awaits_saving[entry.stream]:
-                    say("\n".join(f"unsaved: {line}" for line in entry.text.removesuffix("\n").split("\n")))
+                    lines = entry.text.removesuffix("\n").split("\n")
+                    _print_marked("\n".join(f"unsaved: {line}" for line in lines), STDERR)
                 elif saved == self._awaits_saving[entry.stream]:
                     self._write(entry)
         except Exception as error:  # whatever ends this thread, the exit status must not claim that the output is whole

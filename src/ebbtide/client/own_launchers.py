@@ -1,5 +1,6 @@
 """Notices at submission that a program's script starts its own ranks, which would fail only after the boot."""
 
+import os
 import re
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -12,6 +13,7 @@ _CALL = rf"(?:(?:exec|time|nohup|\w+=\S*)[ \t]+)*{_LAUNCHER}[ \t]+(?!-+(?:versio
 _CERTAIN_CALL = re.compile(rf"^{_CALL}", re.MULTILINE)
 _POSSIBLE_CALL = re.compile(rf"^(?:[^#\n]*(?:[;&|(]|\b(?:then|do|else) ))?[ \t]*{_CALL}", re.MULTILINE)
 _KNOWS_RANKS = re.compile(r"PMI_(RANK|SIZE)|OMPI_COMM_WORLD_")  # such a script may call a launcher only outside a rank
+_KNOWS_TASKS = re.compile(r"SLURM_(PROCID|LOCALID|STEP)")  # and so may this one, if `srun` starts it
 _SHELL = re.compile(r"(ba|da|k|z)?sh")
 _ADVICE = (
     "but `ebbtide run` starts it once for each rank, and a rank cannot start further ranks. Use "
@@ -24,7 +26,8 @@ def check_launchers(program: Path, arguments: Sequence[str], root: Path, scripts
     if re.fullmatch(_LAUNCHER, program.name) and not program.is_relative_to(root):
         raise ConfigError(f"`ebbtide run` takes the place of {program.name}; give only the program that it would start")
     text = _own_script(program, arguments, root)
-    if not _KNOWS_RANKS.search(text) and "<<" not in text and (call := _CERTAIN_CALL.search(text)):
+    knows_ranks = _KNOWS_RANKS.search(text) or ("SLURM_STEP_NUM_TASKS" in os.environ and _KNOWS_TASKS.search(text))
+    if not knows_ranks and "<<" not in text and (call := _CERTAIN_CALL.search(text)):
         raise ConfigError(f"the script calls {call['name']}, {_ADVICE}")
     calls = (call for name, text in scripts.items() if _is_shells(name, text) and (call := _POSSIBLE_CALL.search(text)))
     return [f"A script may call {call['name']}, {_ADVICE}" for call in calls][:1]

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from ebbtide.client.errors import ClientError, RefusedError
 from ebbtide.client.objects import objects_to_write
-from ebbtide.client.own_output import output_files
+from ebbtide.client.own_output import batch_logs, output_files
 from ebbtide.client.transport import Transport
 from ebbtide.job.inputs import InputFile, open_array, read_box
 from ebbtide.job.loading import shipping
@@ -81,7 +81,7 @@ def with_files(
 ) -> api.Submission:
     """Adds the job's files, inputs and environment to a submission that has no code yet."""
     is_large = files.size + len(files.plain) * shipping.ITEM_BYTES > INLINE_BYTES
-    files = replace(files, own_logs=frozenset(output_files()))
+    files = replace(files, own_logs=frozenset(output_files()), batch_logs=frozenset(batch_logs()))
     # A job's constructor may have written an input anew, under the name that the last job of its array has used.
     key = repr([(one, version_of(one.path), os.stat(one.path).st_ctime_ns) for one in inputs])
     if (packed := files.packed.get(key)) is None:

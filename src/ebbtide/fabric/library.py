@@ -10,14 +10,16 @@ import hashlib
 import importlib.util
 import os
 import platform
+import re
 import subprocess
 import sys
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 FABRIC, PMI, BLOCK, LENGTHS = "libfabric.so.1", "libpmi.so", "libblock.so", "liblengths.so"
 WAITS = "libwaits.so"  # for `ebbtide estimate`
+LAUNCHERS = "liblaunchers.so"  # for `ebbtide batch`
 SOURCES = Path(__file__).parent / "c"
 _BUILT = Path(__file__).parent / "built"
 # A saved process may load a library by the path that it was given before an upgrade. So this name must never change.
@@ -43,10 +45,17 @@ def library_folder() -> Path:
     return folder
 
 
+def without_launchers(environment: Mapping[str, str]) -> str:
+    """Its LD_PRELOAD, less the library that a batch gives to its own script."""
+    given = environment.get("LD_PRELOAD", "")
+    return re.sub(rf"(^|[: ])[^: ]*/{re.escape(LAUNCHERS)}(?=$|[: ])", "", given).lstrip(":")
+
+
 def compile_into(folder: Path, compiler: Sequence[str]) -> None:
     """`compiler` is a command with its options, so that tests can build with sanitizers."""
     common = [*compiler, "-std=gnu11", "-D_GNU_SOURCE", "-Wall", "-shared", "-fPIC", "-fvisibility=hidden"]
     small = {PMI: ["pmi.c"], BLOCK: ["block.c", "wire.c"], LENGTHS: ["lengths.c"], WAITS: ["waits.c"]}
+    small[LAUNCHERS] = ["launchers.c"]
     separate = {name: [str(SOURCES / source) for source in sources] for name, sources in small.items()}
     fabric = sorted(set(map(str, SOURCES.glob("*.c"))).difference(*separate.values()))
     linking = ["-pthread", f"-Wl,-z,now,-soname,{FABRIC}", f"-Wl,--version-script={SOURCES / 'versions.map'}"]

@@ -12,7 +12,7 @@ import socket
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, NamedTuple
 
 from xxhash import xxh3_64_hexdigest
 
@@ -22,6 +22,17 @@ from ebbtide.client.state import state_folder
 KINDS = "afterok", "afternotok", "afterany"
 
 Dependency = tuple[str, str]  # one of `KINDS`, and the batch that it names
+
+
+class Awaited(NamedTuple):
+    kind: str
+    batch: str
+    file: int  # the descriptor of that batch's file
+
+
+class Ending(NamedTuple):
+    status: int
+    hindrance: str = ""  # why the script, or a task of its array, has not run
 
 
 def dependencies(text: str) -> list[Dependency]:
@@ -71,15 +82,17 @@ def forget(number: str) -> None:
     _file(number).unlink()
 
 
-def status_of(batch: str) -> int:
+def ending_of(batch: str) -> Ending:
     """Waits for its end."""
     with find(batch) as file:
-        return int(_status(file.fileno()) or 128 + signal.SIGKILL)
+        return _ending(file.fileno()) or Ending(128 + signal.SIGKILL)
 
 
-def _status(file: int) -> str:
+def _ending(file: int) -> Ending | None:
+    """Waits for the batch's end. None if it was killed outright."""
     fcntl.flock(file, fcntl.LOCK_SH)
-    return os.pread(file, 16, 0).decode().strip()
+    status, _, hindrance = os.fsdecode(os.pread(file, 1 << 16, 0)).partition("\n")
+    return Ending(int(status), hindrance) if status else None
 
 
 def find(batch: str) -> BinaryIO:
@@ -92,16 +105,16 @@ def find(batch: str) -> BinaryIO:
         ) from None
 
 
-def end(file: int, status: int) -> None:
-    os.write(file, b"%d\n" % status)
+def end(file: int, ending: Ending) -> None:
+    os.write(file, os.fsencode(f"{ending.status}\n{ending.hindrance}"))
 
 
-def wait_for(awaited: Sequence[tuple[str, str, int]]) -> str | None:
-    """Takes each dependency with its open file. Returns why the script must not run, if there is a reason."""
-    for kind, batch, file in awaited:
-        status = _status(file)
-        if kind != "afterany" and (status == "0") != (kind == "afterok"):
-            return f"it was to start {kind}:{batch}, which " + (
-                f"has ended with status {status}" if status else "was killed"
-            )
+def wait_for(awaited: Sequence[Awaited]) -> str | None:
+    """Returns why the script must not run, if there is a reason."""
+    for one in awaited:
+        ending = _ending(one.file)
+        has_succeeded = ending is not None and ending.status == 0
+        if one.kind != "afterany" and has_succeeded != (one.kind == "afterok"):
+            how = f"has ended with status {ending.status}" if ending else "was killed"
+            return f"it was to start {one.kind}:{one.batch}, which {how}"
     return None
