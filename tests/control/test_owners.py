@@ -126,8 +126,8 @@ def test_a_job_is_isolated_by_its_owners_role_at_submission_or_else_by_todays(wo
     add(world, "alice")
     job = world.core.jobs[submit(world, "alice")]
     world.commands.users.change_user(world.now, world.key(), "alice", api.UserChange(role="operator"))
-    assert job.is_isolated
+    assert job.provenance.is_isolated
     job.submitted.by_operator = None  # as an earlier release has stored it
     for owner, is_isolated in ("alice", False), ("operator", False), ("bob", True):
         job.submitted.owner = owner
-        assert job.is_isolated == is_isolated
+        assert job.provenance.is_isolated == is_isolated

@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec import structs
 
 from ebbtide.agent import code, environments, lifeline
 from ebbtide.agent.channel import (
@@ -40,6 +41,8 @@ from ebbtide.agent.channel import (
 from ebbtide.agent.job_folder import JobFolder
 from ebbtide.agent.outbox import Outbox
 from ebbtide.base import history, linux
+from ebbtide.base.isolation import Isolation
+from ebbtide.base.linked_data import linked_from
 from ebbtide.base.memory import kept_for_good
 from ebbtide.base.trouble import Trouble
 from ebbtide.cloud.simulated import slowdown
@@ -89,9 +92,6 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
             os.environ[history.DIRECTORY_VARIABLE] = settings.history
         if settings.store_file:
             store_settings.follow(Path(settings.store_file))
-        if settings.launch.isolation and (why := settings.isolation_obstacle or fence.why_no_wall(_try_host())):
-            tell(channel, Crashed(f"it takes only operators' jobs, since it cannot isolate a job: {why}"))
-            _exit(1)
         _preload(settings)
         network = pkgutil.resolve_name(settings.network)()
         folder = JobFolder(Path(settings.folder))
@@ -106,12 +106,25 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
         failure = fetch(channel) if software or not Path(settings.folder).is_dir() else None
         request, channel, record = _fork_on_request(channel)
         with _process(channel, supervisor.NAME):
+            is_isolated = bool(request.order and request.order.is_isolated)
+            isolation = _isolation_here(channel, settings) if is_isolated else None
+            settings = structs.replace(settings, launch=structs.replace(settings.launch, isolation=isolation))
             supervisor_pid = supervisor.fork_supervised(channel, request.folder)
             lifeline.start_group(settings.lifeline)
             crashes.record_in(record)
             if failure and Path(settings.folder).is_dir():  # only its environment was lost, and may be back by now
                 failure = fetch(channel)
             _run_task(channel, supervisor_pid, request, settings, folder, network, failure, entry)
+
+
+def _isolation_here(channel: socket.socket, settings: JobSettings) -> Isolation:
+    """The cluster's, with the places to which this host has linked its data. It exits if the host cannot isolate."""
+    if why := settings.isolation_obstacle or fence.why_no_wall(_try_host()):
+        tell(channel, Crashed(f"it takes only operators' jobs, since it cannot isolate a job: {why}"))
+        _exit(1)
+    launch = settings.launch
+    assert launch.isolation
+    return launch.isolation.hiding(*(folder for path in launch.reserved for folder in linked_from(Path(path))))
 
 
 def _run_task(
