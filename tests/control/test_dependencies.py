@@ -105,3 +105,37 @@ def test_a_job_waits_for_its_copy_of_anothers_files_which_a_new_leader_still_owe
         assert world.core.dependencies.due_for_files()
     else:
         runs(world, second)
+
+
+@pytest.mark.parametrize("is_older_record", [False, True])
+@pytest.mark.parametrize("first_completes", [True, False])
+def test_the_end_of_one_job_is_never_taken_for_that_of_another_with_its_id(world, first_completes, is_older_record):
+    def submit_follower(prep: str) -> str:
+        post = after(world, prep)
+        if is_older_record:
+            world.core.jobs[post].record.awaits = (prep,)
+            world.core.jobs[post].save()
+            world.flush()
+            world.take_over()
+        return post
+
+    def complete(prep: str) -> None:
+        world.coordinator(runs(world, prep)).ends_at = 8
+        world.until(lambda: world.status(prep).state == "completed")
+
+    post = submit_follower(prep := world.submit_uploaded("prep"))
+    ask(world, "cancel", post)
+    complete(prep) if first_completes else ask(world, "cancel", prep)
+    ask(world, "delete", prep)
+    world.until(lambda: not world.core.retention.erasing, 60)
+    world._saved.pop(f"jobs/{prep}", None)  # the world knows a job by its id alone
+    assert world.submit_uploaded("prep") == prep
+    if first_completes:
+        post = submit_follower(prep)
+        ask(world, "cancel", prep)
+    else:
+        complete(prep)
+    world.flush()
+    world.take_over()
+    with world.restoring(post), pytest.raises(ConflictError, match=r"resume that first|has been deleted"):
+        ask(world, "resume", post)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ebbtide.control.core.requests.refusals import ConflictError, DeletedError, InvalidError, UnknownError
+from ebbtide.control.core.requests.refusals import ConflictError, InvalidError, UnknownError
 from ebbtide.protocol.api import LimitsChange, PoolChange
 from tests.control.served import SUBMISSION
 from tests.control.test_sharing import Told
@@ -120,9 +120,31 @@ def test_a_repeat_is_not_taken_for_a_request_about_a_later_job_with_the_id(world
     ask(world, "delete", job)
     world.until(lambda: not world.core.retention.erasing, 60)
     assert world.submit_uploaded("nightly") == job
-    with pytest.raises(DeletedError) as deleted:
+    with pytest.raises(ConflictError, match="Nothing was done to the present one"):
         ask(world, "cancel", job, key="cancel")
-    assert (deleted.value.answer.state, world.status(job).state) == ("cancelled", "queued")
+    assert world.status(job).state == "queued"
+
+
+@pytest.mark.parametrize("second_key", ["nightly", "another"], ids=["by id", "by name"])
+def test_a_script_that_is_run_again_has_no_request_confirmed_for_its_new_job(world, second_key):
+    def requests(name):
+        return [
+            lambda: world.commands.scale(world.now, "scale", name, 2),
+            lambda: world.commands.put(world.now, "put", name, "edit", "deck", world.commands.find(name).full_id),
+            lambda: world.commands.cancel(world.now, "cancel", name),
+            lambda: world.commands.delete(world.now, "delete", name),
+        ]
+
+    first = world.submit_uploaded("nightly")
+    for request in requests(name := first if second_key == "nightly" else "job"):
+        request()
+    world.until(lambda: not world.core.retention.erasing, 60)
+    requests(name)[-1]()  # a plain repeat is still answered
+    second = world.submit_uploaded(second_key)
+    for request in requests(name):
+        with pytest.raises(ConflictError, match="an earlier job"):
+            request()
+    assert (status := world.status(second)).state == "queued" and not (status.pinned or status.edit)
 
 
 async def test_a_request_that_was_carried_out_is_not_refused_once_its_job_is_deleted(rig):

@@ -217,8 +217,9 @@ class Catalogue:
         return structs.replace(record, sought=sought), returning
 
     def states_awaited_by(self, root: Root, jobs: Iterable[StoredJob]) -> dict[str, JobState]:
-        entries = (self._entry(root, id) for job in jobs for id in _record_of(job).awaits)
-        return {entry.id: entry.summary.state for entry in entries if entry}
+        """By the names in their records' `awaits`. A later job that has taken the id does not count."""
+        awaited = {name: self._entry(root, plain_id(name)) for job in jobs for name in _record_of(job).awaits}
+        return {name: one.summary.state for name, one in awaited.items() if one and name in (one.full_id, one.id)}
 
     def _shown_to_be_inherited(
         self, keys: Iterable[str], owners: Collection[str], submitted: Collection[str], missing: int

@@ -3,6 +3,7 @@
 from msgspec import structs
 
 from ebbtide.base.continuing import resume_command
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core import backoff
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.job import Job
@@ -122,7 +123,7 @@ def obstacle(job: Job) -> str | None:
         return stopped
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
-        return f"it waits for {', '.join(record.awaits[:3])}{more} to complete"
+        return f"it waits for {', '.join(map(plain_id, record.awaits[:3]))}{more} to complete"
     if job.lacks_files_of:
         return f"it waits while the files of {job.lacks_files_of} are copied in the checkpoint store"
     if job.context.store.differs and not job.has_tasks:

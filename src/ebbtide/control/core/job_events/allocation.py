@@ -2,6 +2,7 @@
 
 import math
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.job_events import stops
 from ebbtide.control.core.lifecycle import Event
@@ -177,15 +178,18 @@ def preempt(job: Job, now: float, other: str) -> None:
 
 
 def awaited_ended(job: Job, now: float, other: str, state: JobState | None) -> None:
-    """A job that this one is to start after has ended. It has no state if it has been deleted since."""
+    """A job that this one is to start after has ended. It has no state if it has been deleted since.
+
+    `other` is its name in the job's `awaits`.
+    """
     if state == "completed":
         job.record.awaits = tuple(id for id in job.record.awaits if id != other)
-        job.log.decision(now, "after", f"{other} has completed")
+        job.log.decision(now, "after", f"{plain_id(other)} has completed")
         job.save()
         job.context.request_pass()
     else:
         fate = "failed" if state == "failed" else f"was {state or 'deleted'}"
-        job.end(now, Event.CANCEL, f"it was to start after {other}, which {fate}")
+        job.end(now, Event.CANCEL, f"it was to start after {plain_id(other)}, which {fate}")
 
 
 def take_files(job: Job, now: float, other: str, copy: SavedTree | str) -> None:

@@ -7,6 +7,7 @@ from typing import TypeVar
 
 from msgspec import structs
 
+from ebbtide.base.job_ids import plain_id
 from ebbtide.control.core import views
 from ebbtide.control.core.callers import Right
 from ebbtide.control.core.job import Job
@@ -127,7 +128,7 @@ async def resume(call: Call) -> api.JobStatus:
     key, change = call.key, await call.body(api.Resume) if call.request.body_exists else api.Resume()
     awaited: Sequence[str] = ()
     with suppress(*RECORDED_REFUSALS):  # the command refuses too, and records that
-        awaited = (await call.find(call.name)).record.awaits
+        awaited = list(map(plain_id, (await call.find(call.name)).record.awaits))
     return await _changed(call, lambda now: call.commands.resume(now, key, call.name, change), awaited)
 
 
@@ -178,7 +179,7 @@ async def delete(call: Call) -> api.Deletion:
 async def apply_to_job(call: Call, change: Callable[[float], T], others: Sequence[str] = ()) -> T:
     """Runs a command on the job in the path. A repeated idempotency key may refer to an older job of that name."""
     earlier = call.core.keys.known.get(call.key)
-    return await call.apply([earlier.job if earlier and earlier.job else call.name, *others], change)
+    return await call.apply([*([earlier.job] if earlier and earlier.job else []), call.name, *others], change)
 
 
 async def _changed(call: Call, change: Callable[[float], Job], others: Sequence[str] = ()) -> api.JobStatus:
