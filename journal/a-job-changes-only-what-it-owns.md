@@ -81,4 +81,4 @@ The tracer's costs stay about as they were, apart from lookups. These are median
 
 In the trial the journal slowed LAMMPS by 5%, and OpenFOAM by 10%.
 
-**Not measured:** the journal on NFS or Lustre, which is the main risk. The kernel of the test host has no client for either.
+**Not measured:** the journal on NFS or Lustre, which is the main risk. The kernel of the test host has no client for either. GlusterFS and MooseFS [were tried later](files-on-a-network-file-system.md), and lost output.

@@ -76,7 +76,7 @@ OpenFOAM 2412's `icoFoam` on two ranks took a new `deltaT` 2.2 s after the comma
 ended on `stopAt writeNow`. Its log showed both re-readings, and the sync kept no file aside.
 
 **Not measured: a network file system.** The test host's kernel has neither NFS nor loadable modules. So the undo journal's cost there is still unknown, and so is
-whether opening each edited folder is enough to make other hosts see the new file at once.
+whether opening each edited folder is enough to make other hosts see the new file at once. [It was not](files-on-a-network-file-system.md), through FUSE.
 
 ## As built for 0.6.0: naming files
 

@@ -70,6 +70,7 @@ async def test_the_heads_cluster_file_is_valid_and_launches_machines_that_mount_
     assert (
         config.shared_folder.startswith("/shared/") and f"fs-1.efs.{REGION}.invalid:/ /shared" in config.cloud.ec2.setup
     )
+    assert script.count("lookupcache=none,actimeo=0") == 2  # for the head host, and in the machines' setup
     stores = structs.replace(config.stores, shared=str(tmp_path / "shared"))
     cluster = configure(structs.replace(config, directory=str(tmp_path / "cluster"), stores=stores))
     units = sorted(unit.stem for unit in cluster.directory.glob("services/*/ebbtide-*.service"))

@@ -18,6 +18,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from ebbtide.base import file_systems
+from ebbtide.base.lookups import Lookups
 from ebbtide.directory import cache_trial
 from ebbtide.directory.cache_trial import Side
 from ebbtide.directory.errors import StaleCache, Unmounted
@@ -41,6 +42,8 @@ class SharedFolder(Struct, frozen=True):
     path: str
 
     def is_visible(self) -> bool:
+        if not os.path.isdir(self.path):  # this host may have looked before the controller had made it
+            Lookups(os.path.dirname(self.path)).refresh(self.path)
         return os.path.isdir(self.path)
 
     def of_job(self, job: str) -> Path:

@@ -196,7 +196,7 @@ Resources:
             trap '/opt/aws/bin/cfn-signal -e $? --stack ${AWS::StackName} --resource Head --region ${AWS::Region}' EXIT
             dnf install -y aws-cfn-bootstrap gcc git nfs-utils python3.11 python3.11-devel
             mkdir -p /shared
-            echo '${Shared}.efs.${AWS::Region}.${AWS::URLSuffix}:/ /shared nfs4 nfsvers=4.1,hard,noresvport,_netdev' >> /etc/fstab
+            echo '${Shared}.efs.${AWS::Region}.${AWS::URLSuffix}:/ /shared nfs4 nfsvers=4.1,hard,noresvport,lookupcache=none,actimeo=0,_netdev' >> /etc/fstab
             timeout 600 sh -c 'until mount /shared; do sleep 5; done'  # a new mount target's name is not known at once
 
             # Machines unpack this very install, so all have the same packages.
@@ -238,7 +238,7 @@ Resources:
             setup = """
             dnf install -y nfs-utils nftables python3.11
             mkdir -p /shared
-            mount -t nfs4 -o nfsvers=4.1,hard,noresvport ${Shared}.efs.${AWS::Region}.${AWS::URLSuffix}:/ /shared
+            mount -t nfs4 -o nfsvers=4.1,hard,noresvport,lookupcache=none,actimeo=0 ${Shared}.efs.${AWS::Region}.${AWS::URLSuffix}:/ /shared
             tar -C /opt -xzf /shared/ebbtide.tar.gz
             """
             END
