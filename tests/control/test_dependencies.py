@@ -135,7 +135,7 @@ def test_the_end_of_one_job_is_never_taken_for_that_of_another_with_its_id(world
         ask(world, "cancel", prep)
     else:
         complete(prep)
-    world.flush()
+    world.until(lambda: world.status(post).state == "cancelled")
     world.take_over()
     with world.restoring(post), pytest.raises(ConflictError, match=r"resume that first|has been deleted"):
         ask(world, "resume", post)
