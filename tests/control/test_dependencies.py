@@ -136,6 +136,7 @@ def test_the_end_of_one_job_is_never_taken_for_that_of_another_with_its_id(world
     else:
         complete(prep)
     world.until(lambda: world.status(post).state == "cancelled")
+    world.flush()
     world.take_over()
     with world.restoring(post), pytest.raises(ConflictError, match=r"resume that first|has been deleted"):
         ask(world, "resume", post)
