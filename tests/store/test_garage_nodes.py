@@ -311,6 +311,12 @@ def test_volumes_that_are_mounted_late_are_waited_for_and_a_loss_can_be_accepted
         rig.ready()
         assert bytes(through(rig, 0).get("job/kept")) == b"kept"
 
+        rig.kill(0, 1)  # that loss was accepted, and the next is not
+        rig.empty_disk(0)
+        rig.empty_disk(1)
+        rig.start(0, 1)
+        eventually(lambda: "garage-0 and garage-1 are empty" in rig.detail(0) + rig.detail(1), "one of them waits")
+
 
 def test_a_disk_from_before_the_oldest_tombstone_brings_nothing_back(garage):
     served = garage.members[1].data / "meta/served"

@@ -359,7 +359,9 @@ class GarageNode(Launcher[GarageSettings]):
     async def _refresh_reports(self) -> None:
         """Learns which nodes are current while their launchers still answer."""
         with contextlib.suppress(GarageError):
-            await self.observe_nodes()
+            nodes = await self.observe_nodes()
+            if all(node.report and node.report.current for node in nodes.values()):
+                self.accept_loss = False  # that loss is over, and a later one needs the operator's word again
 
     async def _rows(self, prefix: str, start: str) -> list[ObjectRow]:
         """Only a node that has held the objects' rows ever since it was current may answer."""
