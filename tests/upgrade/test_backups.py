@@ -1,12 +1,15 @@
 """Runs the manual's backup and restore as they are written."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
 
 import pytest
 
+from tests.cluster.test_erase import configured
+from tests.conftest import run_command
 from tests.docs.pages import listings
 from tests.upgrade.installs import FIRST_WITH_IMAGES, Install
 
@@ -61,3 +64,16 @@ def test_the_backup_of_an_upgrade_opens_in_the_old_release(wheel_of, tmp_path):
     assert done.returncode == 0, done.stderr
     with old.up(tmp_path):
         old.ebbtide("status", "-C", "cluster", "one", cwd=tmp_path)
+
+
+def test_a_host_that_has_only_its_own_services_is_backed_up(tmp_path):
+    cluster = configured(tmp_path / "first", replicated=True)
+    shutil.copytree(cluster.directory / "services/garage-1", member := tmp_path / "second/services/garage-1")
+    (member / "data").symlink_to(tmp_path / "disk")
+    said = run_command("services", "--folders", "-C", "second", cwd=tmp_path).stdout
+    assert said.split() == [str(tmp_path / "second"), str(tmp_path / "disk")]
+
+
+def test_no_backup_is_offered_whose_restore_would_take_another_clusters_jobs(tmp_path):
+    ours, theirs = (configured(tmp_path / name, stores={"checkpoints": str(tmp_path / "store")}) for name in "ab")
+    assert theirs.name in run_command("services", "--folders", "-C", ours.directory, cwd=tmp_path, status=1).stderr

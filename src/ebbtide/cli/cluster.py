@@ -237,11 +237,11 @@ def _state(cluster: "Cluster", service: Service, local: bool) -> str:
 @cluster_option
 def services(place: Path | None, folders: bool, as_json: bool) -> None:
     """List the cluster's services, and which controller leads."""
-    cluster = _attach(place)
     if folders:
-        from ebbtide.cluster.deployment import data_folders
+        from ebbtide.cluster.deployment import folders_to_back_up
 
-        return click.echo("\n".join(map(str, data_folders(cluster.deployment))))
+        return click.echo("\n".join(map(str, folders_to_back_up(find_cluster(place).absolute()))))
+    cluster = _attach(place)
     local = cluster.local_services()
     rows = [
         {

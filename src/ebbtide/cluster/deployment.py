@@ -32,7 +32,7 @@ from ebbtide.cluster.errors import ClusterError
 from ebbtide.cluster.other_users import other_users
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import list_services
-from ebbtide.store import disk
+from ebbtide.store import disk, marks
 from ebbtide.store.servers.plan import planned_hosts
 
 SPREAD_FIRST_PORT = 7400
@@ -209,6 +209,26 @@ def data_folders(deployment: Deployment) -> list[Path]:
     named = [*(directory / name for name in _names_in_use(deployment)), *service_folders(directory / SERVICES)]
     for store in directory / RECORDS, _folder_store(deployment.config):
         named += with_linked_folders(store) if store else []
+    return _outermost(directory, named)
+
+
+def folders_to_back_up(directory: Path) -> list[Path]:
+    """Also on a host that has only the folders of its own services. A restore replaces all that they hold."""
+    if deployment := read_deployment(directory):
+        store = _folder_store(deployment.config)
+        if others := sorted(marks.owners_below(store) - {deployment.name}) if store else []:
+            raise ClusterError(
+                f"{store} also holds the jobs of {', '.join(others)}, which a restore would take back too. "
+                "Stop all those clusters, and copy their directories and that folder together"
+            )
+        return data_folders(deployment)
+    if not list_services(directory):
+        raise ClusterError(f"no cluster at {directory}, and none of its services; name one with --cluster")
+    return _outermost(directory, service_folders(directory / SERVICES))
+
+
+def _outermost(directory: Path, named: list[Path]) -> list[Path]:
+    """The directory, and the real paths of those folders that lie neither in it nor in each other."""
     found = {path.resolve() for path in (directory, *named) if not path.is_file()}
     return [directory, *sorted(path for path in found - {directory.resolve()} if found.isdisjoint(path.parents))]
 
