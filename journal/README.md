@@ -236,6 +236,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [Tokens, rights and quotas for a team](people.md)
 - [A job's environment and owner](submitters.md)
 - [A wall between a rank and its worker](isolating-jobs.md)
+- [A job's rights follow all who have had a hand in it](whose-work-a-job-holds.md)
 - [A first use, from the docs alone](first-use.md)
 - [The new user's trial, repeated](a-second-new-user.md)
 - [`ebbtide run` beside `mpiexec`, in a user's habits](programs-tried-as-a-user.md)

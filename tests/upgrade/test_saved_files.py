@@ -107,6 +107,25 @@ def test_jobs_that_were_suspended_in_private_and_in_shared_mode_end_right(wheel_
                 assert lines("".join(parts)) == of_all_ranks(steps), name
 
 
+def test_programs_keep_a_directory_for_each_rank_when_the_upgrade_brings_a_shared_folder(wheel_of, tmp_path):
+    site = Site(tmp_path, wheel_of(LAST_THAT_UNDID_OUTSIDE_FILES), has_shared_folder=False)
+    with site.install.up(tmp_path) as client:
+        site.submit("own")
+        run_on(client, ["own"])
+        overwrites = "sh", "-c", "echo $PMI_RANK > table"
+        site.ebbtide("run", "--name", "queued", "--after", "own", "--parsable", "-n", RANKS, "--", *overwrites)
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    site.install.take(wheel_of(CURRENT))
+    with site.install.up(tmp_path) as client:
+        assert "each had a directory of their own" in error_at_resume(client, "own")
+        site.ebbtide("resume", "own", "--folders", "each")
+        run_on(client, ["own"])
+        site.end.touch()
+        site.finish(client, "own")
+        client.resume("queued")
+        assert "both write 'table'" in client.wait("queued", PATIENCE_S).error
+
+
 def test_a_job_whose_changes_to_an_outside_file_were_still_to_be_undone_stops_by_name(wheel_of, tmp_path):
     site = Site(tmp_path, wheel_of(LAST_THAT_UNDID_OUTSIDE_FILES), has_shared_folder=True)
     logs = {name: tmp_path / f"{name}.log" for name in ("suspended", "failed")}

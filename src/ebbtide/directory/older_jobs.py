@@ -2,7 +2,7 @@
 
 import os
 import stat
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 from ebbtide.base.continuing import go_on_with
 from ebbtide.base.unsaved import as_pattern, covers
@@ -62,6 +62,19 @@ def _outermost(paths: Sequence[str]) -> list[str]:
         if not (kept and path.startswith(kept[-1].rstrip("/") + "/")):
             kept.append(path)
     return kept
+
+
+def check_began_in_one(job: str, trees: Collection[SavedTree]) -> None:
+    """For a program whose ranks are about to get one directory, though its owner has not asked for that.
+
+    If an earlier release gave each its own, they may mean to write one name each. That cannot be seen beforehand.
+    """
+    if len(trees) > 1 and any(tree.uses for tree in trees):
+        raise CannotKeepFiles(
+            "under an earlier release the job's ranks each had a directory of their own. If no rank reads what "
+            f"another writes, {go_on_with(job, '--folders', 'each')}.\n"
+            f"To join them into one, as under mpiexec, {go_on_with(job, '--folders', 'one')}"
+        )
 
 
 def check_unwritten(reader: ChunkReader, job: str, trees: Iterable[SavedTree]) -> None:
