@@ -39,6 +39,7 @@ from ebbtide.agent.channel import (
     tell,
 )
 from ebbtide.agent.job_folder import JobFolder
+from ebbtide.agent.metadata_service import why_keys_are_open
 from ebbtide.agent.outbox import Outbox
 from ebbtide.base import history, linux
 from ebbtide.base.isolation import Isolation
@@ -119,10 +120,10 @@ def _run_template(channel: socket.socket, settings_file: int, entry: Entry) -> N
 
 def _isolation_here(channel: socket.socket, settings: JobSettings) -> Isolation:
     """The cluster's, with the places to which this host has linked its data. It exits if the host cannot isolate."""
-    if why := settings.isolation_obstacle or fence.why_no_wall(_try_host()):
+    launch = settings.launch
+    if why := settings.isolation_obstacle or fence.why_no_wall(_try_host()) or why_keys_are_open(launch.blobs):
         tell(channel, Crashed(f"it takes only operators' jobs, since it cannot isolate a job: {why}"))
         _exit(1)
-    launch = settings.launch
     assert launch.isolation
     return launch.isolation.hiding(*(folder for path in launch.reserved for folder in linked_from(Path(path))))
 
