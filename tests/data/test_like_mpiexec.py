@@ -227,7 +227,9 @@ class Job(ebbtide.Job):
             subprocess.run(["gzip", "input"], check=True)
             with tempfile.NamedTemporaryFile() as still_open:
                 try: os.rename(still_open.name, "draft")
-                except OSError as error: return [*links, errno.errorcode[error.errno]]
+                except OSError as error:
+                    open("draft", "w").close(), os.unlink("draft")  # or the job fails for the name that it lacks
+                    return [*links, errno.errorcode[error.errno]]
 """
 
 

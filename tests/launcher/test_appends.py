@@ -95,3 +95,15 @@ def test_a_full_disk_is_named_though_the_program_would_go_on(tmp_path, monkeypat
     monkeypatch.setattr("tempfile.tempdir", None)
     with pytest.raises(JobError, match="full"):
         run(program_spec(["./main"], 1), folder)
+
+
+@may_mount
+def test_a_write_that_a_full_disk_cuts_short_is_named_too(tmp_path, monkeypatch):
+    """The shorter writes pass the tracer, and the longer one is the program's first."""
+    monkeypatch.setenv("TMPDIR", str(SmallDisk(tmp_path / "disk", 32).folder))
+    monkeypatch.setattr("tempfile.tempdir", None)
+    for size in "999999", "40 << 20":
+        (top := tmp_path / size).mkdir()
+        folder = built(top, HEEDLESS.replace("4096", size).replace("> 0;", "== sizeof bytes;"))
+        with pytest.raises(JobError, match="full"):
+            run(program_spec(["./main"], 1), folder)

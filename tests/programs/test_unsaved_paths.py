@@ -1,5 +1,7 @@
 """An unsaved path is the machine's by whatever path the job names it, so that jobs can share a lock there."""
 
+import tempfile
+
 import pytest
 
 from ebbtide.client.submission import ConfigError, JobConfig, prepare
@@ -38,3 +40,12 @@ def test_an_unsaved_path_among_the_shipped_files_is_refused(case, name):
 def test_a_folder_round_the_directory_and_a_link_out_of_it_may_be_unsaved(case, tmp_path):
     (case / "lock").symlink_to(tmp_path / "lock")
     prepare(JobConfig(command=["true"], ranks=1, directory=str(case), unsaved=[str(case.parent), str(case / "lock")]))
+
+
+def test_a_file_that_the_user_has_staged_in_shared_memory_is_not_missed_in_silence(shared_cluster, case):
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as staged, shared_cluster.client() as client:
+        script = f"[ -e {staged.name} ] || [ -e {staged.name}.other ] || echo afresh"
+        job = client.submit_config(JobConfig(command=["sh", "-c", script], ranks=1, directory=str(case))).id
+        assert client.wait(job, PATIENCE_S).state == "completed"
+        (failure,) = client.sync(job, case).failures
+    assert "looked in vain" in failure and staged.name in failure

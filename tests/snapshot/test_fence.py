@@ -1,6 +1,7 @@
 """A rank changes only its own folders and its unsaved paths, on every kind of host."""
 
 import asyncio
+import ctypes
 import os
 import shlex
 import subprocess
@@ -225,3 +226,16 @@ def test_a_second_random_name_in_a_wide_folder_is_offered_as_a_pattern(tmp_path,
         fence.refuse(setup, f"{tmp_path}/solver.k2Xa")
     assert shlex.split(str(stop.value).split("`")[-2])[-1] == f"{tmp_path}/{offered}"
     assert ("put * in place of the part that varies" in str(stop.value)) == ("*" not in offered)
+
+
+def test_a_message_queue_works_within_a_rank_or_stops_it_by_name(host):
+    code = """c, name = ctypes.CDLL('librt.so.1'), b'/ebbtide-test-%d' % os.stat(F).st_ino
+queue = c.mq_open(name, os.O_RDONLY | os.O_CREAT, 0o600, None)
+os.fork() or (c.mq_send(c.mq_open(name, os.O_WRONLY), b'x', 1, 0), os._exit(0))
+assert not os.wait()[1] and c.mq_getattr(queue, state := (ctypes.c_long * 8)()) == 0 and state[3] == 1"""
+    ((outcome, _),) = host.run(outcomes, [py(code)]).values()
+    if host.denied:
+        name = outcome.partition("would write to the message queue '")[2].partition("'")[0]
+        assert name and not ctypes.CDLL("librt.so.1").mq_unlink(f"/{name}".encode())
+    else:
+        assert outcome == 0

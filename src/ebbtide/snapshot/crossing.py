@@ -2,6 +2,8 @@
 
 They may lie on one file system on one host and on three on the next, and a program that renames a draft from TMPDIR
 works on its author's computer. Where a copy could be told from the original, the call fails with EXDEV on every host.
+So does a hard link. `mv` and `ln a b || cp a b` then make the name in another way, but many programs never look at the
+result. So such a failure is remembered until the rank tries to make that name again, and is reported at its end.
 """
 
 import errno
@@ -17,13 +19,61 @@ from contextlib import suppress
 from functools import partial
 
 from ebbtide.base.beneath import in_pinned_folder, pinned
+from ebbtide.base.unsaved import as_pattern
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_calls import at_home
 from ebbtide.snapshot.file_events import Create, Remove, Rename, SetAttributes
+from ebbtide.snapshot.path_calls import NamedPath, makes_a_name, open_flags
+from ebbtide.snapshot.ptrace import as_int
 from ebbtide.snapshot.tree import Tree
 
+_RENAME_NOREPLACE = 1
 
-def rename(tree: Tree, old: str, new: str) -> int:
+
+def on_call(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> int | None:
+    """At each call that names a path. Returns its result if it crosses, whatever the host's mode and file systems."""
+    if tree.failed_crossings and paths and _makes_up(name, arguments):
+        tree.failed_crossings.pop(tree.view.inside(paths[-1].host), None)
+    if len(paths) < 2 or paths[0].host.startswith("/proc/"):
+        return None
+    old, new = paths[0].host, paths[1].host
+    if tree.view.mount_of(old) == tree.view.mount_of(new):
+        return None
+    flags, is_rename = as_int(arguments[4]) if name == "renameat2" else 0, name.startswith("rename")
+    if not os.path.lexists(old):
+        return -errno.ENOENT
+    if os.path.lexists(new) and (flags & _RENAME_NOREPLACE or not is_rename):
+        tree.last_taken_name = old, new
+        return -errno.EEXIST
+    result = _rename(tree, old, new) if is_rename and not flags else -errno.EXDEV
+    if result == -errno.EXDEV and os.path.isdir(os.path.dirname(new)):
+        tree.confine(Rename(old, new) if is_rename else Create(new))
+        goal = _goal(tree, old, new)
+        tree.failed_crossings[tree.view.inside(goal)] = _describe_failure(tree, is_rename, old, goal)
+    return result
+
+
+def _makes_up(name: str, arguments: tuple[int, ...]) -> bool:
+    """Whether the call makes or writes its last path. Or it removes that, as a program does that only tried a link."""
+    writes = (open_flags(name, arguments) or 0) & os.O_ACCMODE
+    return bool(writes) or makes_a_name(name, arguments) or name.startswith("unlink")
+
+
+def _goal(tree: Tree, old: str, new: str) -> str:
+    """If `ln -f` finds its name taken, it makes the link under a draft's name beside that."""
+    source, taken = tree.last_taken_name
+    return taken if source == old and os.path.dirname(taken) == os.path.dirname(new) else new
+
+
+def _describe_failure(tree: Tree, is_rename: bool, old: str, new: str) -> str:
+    """Completes a sentence about the rank."""
+    old, new = (as_pattern(tree.view.inside(path)) for path in (old, new))
+    if is_rename:
+        return f"could not rename {old} to {new}, which is like another file system. Close the file first, or copy it"
+    return f"could not link {old} as {new}, which is like another file system. Copy it, or make a symbolic link"
+
+
+def _rename(tree: Tree, old: str, new: str) -> int:
     """Returns the call's result."""
     draft = f"{os.path.dirname(new)}/.{secrets.token_hex(8)}"
     try:

@@ -1,4 +1,5 @@
 """Notes the files above the job's directory that a rank has sought in vain, on a machine that does not see the user's.
+Likewise those in /dev/shm, where no rank sees them.
 
 Only the submitter can tell whether those exist. So each is noted as a link in the job's tree, where it is saved and
 rolled back with the rest, and the return reads the notes.
@@ -17,11 +18,13 @@ from ebbtide.snapshot.path_calls import NamedPath, open_flags
 from ebbtide.snapshot.setup import is_within
 from ebbtide.snapshot.stand_in import MISSED, StandIn
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.view import SHARED_MEMORY
 
 _LOOKUPS = ("stat", "lstat", "newfstatat", "statx", "access", "faccessat", "faccessat2", "open", "openat", "chdir")
 _REMOVALS = "unlink", "rmdir", "rename"  # how the names of those calls begin
 _NO_PATH = "/dev/null/none"  # the text of a note that the return is to pass over
 _LONGEST_NOTE = 1000  # XFS allows a link no more
+_MOST_IN_SHARED_MEMORY = 16  # notes of names that the machine lacks too
 _BY_AN_IMPORT = os.O_APPEND  # the `IMPORT_FLAG` of `rank/intentions.py`
 
 
@@ -35,9 +38,19 @@ def note(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[NamedPat
         return
     if path := stand_in.missed(host := paths[0].host):
         _write(tree, stand_in, path)
+    elif stand_in.above and is_within(host, tree.view.mounts[SHARED_MEMORY]) and not os.path.lexists(host):
+        _note_shared_memory(tree, stand_in, tree.view.inside(host))
     is_to_list = flags & (os.O_DIRECTORY | os.O_PATH | _BY_AN_IMPORT) == os.O_DIRECTORY or paths[0].text.endswith("/")
     if is_to_list and stand_in.listed_too(host) and not os.path.lexists(host):
         note_listing(tree, stand_in, host, ())
+
+
+def _note_shared_memory(tree: Tree, stand_in: StandIn, path: str) -> None:
+    """A rank has a /dev/shm of its own, so it misses what the user has staged there. Libraries try random names too."""
+    is_staged_here = not tree.setup.wall and os.path.lexists(path)
+    if is_staged_here or len(tree.missed_in_memory) < _MOST_IN_SHARED_MEMORY:
+        tree.missed_in_memory.add(path)
+        _write(tree, stand_in, path)
 
 
 def is_an_import(tree: Tree, stand_in: StandIn, pid: int, folder: str, flags: int) -> bool:

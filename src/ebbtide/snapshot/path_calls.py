@@ -11,6 +11,7 @@ from ebbtide.snapshot.view import AT_CWD, View
 
 _AT_SYMLINK_NOFOLLOW, _AT_SYMLINK_FOLLOW = 0x100, 0x400
 _ADDRESS_BYTES = 110
+_MAKING = "mkdir", "mknod", "symlink", "link", "rename", "bind"  # how the names of such calls begin
 UNIX_FAMILY = struct.pack("H", socket.AF_UNIX)
 
 
@@ -58,6 +59,11 @@ def open_flags(name: str, arguments: tuple[int, ...]) -> int | None:
     if name == "creat":
         return os.O_WRONLY | os.O_CREAT | os.O_TRUNC
     return as_int(arguments[1 if name == "open" else 2]) if name in ("open", "openat") else None
+
+
+def makes_a_name(name: str, arguments: tuple[int, ...]) -> bool:
+    """Whether the call may make or replace its last path."""
+    return name.startswith(_MAKING) or bool((open_flags(name, arguments) or 0) & os.O_CREAT)
 
 
 def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -> list[NamedPath]:

@@ -36,6 +36,16 @@ class Area(Struct, frozen=True):
     flags: str = ""
 
 
+def is_deleted(path: str, number: int) -> bool:
+    """For the host's path of a file as /proc shows it, and the file's inode number. A name can have that ending too."""
+    if not path.endswith(DELETED):
+        return False
+    try:
+        return os.lstat(path).st_ino != number
+    except OSError:
+        return True
+
+
 def inode(status: os.stat_result) -> Inode:
     return status.st_dev, status.st_ino
 

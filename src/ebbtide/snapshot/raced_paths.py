@@ -134,7 +134,7 @@ def _cut(tree: Tree, file: str, length: int) -> None:
     status, path = os.stat(file), tree.view.from_kernel(os.readlink(file))
     if not stat.S_ISREG(status.st_mode):
         return
-    unlinked = path.endswith(procfs.DELETED) and not os.path.lexists(path)
+    unlinked = procfs.is_deleted(path, status.st_ino)
     path = path.removesuffix(procfs.DELETED) if unlinked else path
     event = Write(path, file, length, END, unlinked=unlinked)
     tree.confine(event)

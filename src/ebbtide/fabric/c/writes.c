@@ -6,7 +6,7 @@
 
 #include "marked_calls.h"
 
-enum { FILE_KIND = 0170000, CHARACTER_DEVICE = 0020000, LONGEST_WRITE = 1 << 30 };
+enum { FILE_KIND = 0170000, CHARACTER_DEVICE = 0020000, LONGEST_WRITE = 1 << 30, FILE_SIZE_LIMIT = 1 };
 enum { LEASES = 8, LONGEST_APPEND = 1 << 20 }; /* beside a longer one, a stop costs little */
 
 /* The tracer fills in the leases and the length of `gate`, and only while this thread is stopped. */
@@ -37,6 +37,14 @@ static bool covers(volatile struct lease* lease, int descriptor, int64_t positio
            lease->device == status.device && lease->inode == status.inode;
 }
 
+/* The rest of a write that was cut short goes through the tracer, unless the process's own limit has cut it. */
+static ssize_t write_the_rest(int descriptor, const char* bytes, size_t size, ssize_t written, int64_t position) {
+    uint64_t limits[2];
+    if (!syscall(SYS_getrlimit, FILE_SIZE_LIMIT, limits) && limits[0] <= (uint64_t)(position + written)) return written;
+    ssize_t more = __write(descriptor, bytes + written, size - written);
+    return more > 0 ? written + more : written;
+}
+
 /* A write that fails is made again through the tracer, which must hear of a full disk. EFBIG has sent a signal. */
 static ssize_t append(int descriptor, const void* bytes, size_t size, int64_t position) {
     volatile struct lease* lease = &own.leases[descriptor % LEASES];
@@ -44,6 +52,7 @@ static ssize_t append(int descriptor, const void* bytes, size_t size, int64_t po
         own.bytes.iov_base = (void*)bytes, own.bytes.iov_len = size;
         ssize_t written = syscall(SYS_pwritev2, (uint64_t)PASSES << 32 | descriptor, &own, 2L, -1L, 0L, 0L);
         if (written > 0) lease->position = position + written;
+        if (written > 0 && (size_t)written < size) return write_the_rest(descriptor, bytes, size, written, position);
         if (written >= 0 || errno == EFBIG) return written;
     }
     return syscall(SYS_write, (uint64_t)ASKS << 32 | descriptor, bytes, size, &own);
