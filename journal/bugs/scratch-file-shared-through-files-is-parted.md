@@ -23,4 +23,6 @@ The owner looks for the mark at each capture. Any other removed file refuses the
 **Cost.** On Lustre and the like, a job is not saved while it holds a named scratch file that it has removed from its directory; it should use `TMPDIR`. Nor while it holds one that it made before its last move and removed afterwards.
 On a local disk or NFS nothing is refused, but the first capture after a removal now searches the job's processes for other holders. This was tested with a pretended type of file system, and not on Lustre.
 
-**Test.** `tests/snapshot/test_scratch_files.py`.
+**Since then** [the workers compare what their ranks hold](containers-part-a-deleted-file.md), which has ended those costs.
+
+**Test.** `tests/snapshot/test_sharing.py`.

@@ -6,8 +6,8 @@ from contextlib import asynccontextmanager
 
 import pytest
 
+from ebbtide.base.shared_files import why_parted
 from ebbtide.directory.journal import flush_file
-from ebbtide.snapshot.errors import Unsavable
 from ebbtide.snapshot.rank import Rank
 from tests.snapshot.rig import Run
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS
@@ -123,10 +123,20 @@ async def test_the_working_directory_follows_a_folder_that_another_host_has_rena
 
 
 async def test_a_descriptor_is_not_saved_under_a_name_that_has_gone_to_another_file(trees):
-    async with rank(trees[0], "held = open('file')") as run:
+    async with rank(trees[0], "held = open('file')", "print(held.read())") as run:
         replace(trees[1] / "file", "new")
-        with pytest.raises(Unsavable, match="another host may hold"):
-            await save(run)
+        await move(run, trees[1])
+        assert await run.finish() == "old"
+
+
+@pytest.mark.parametrize("holding", ["held = open('file', 'r+')", MAPS.replace("'map'", "'file'")])
+async def test_ranks_on_two_hosts_are_known_to_share_a_file_that_one_has_removed(trees, holding):
+    async with rank(trees[1], holding, number=2) as staying, rank(trees[0], holding) as moving:
+        os.link(trees[0] / "file", trees[0].parent / "kept")
+        (trees[0] / "file").unlink()
+        await save(moving)
+        held = [*await moving.rank.held_files(), *await staying.rank.held_files()]
+    assert why_parted(held).startswith("rank 1 shares a deleted file or a named pipe with rank 2")
 
 
 async def test_a_map_is_flushed_though_its_file_has_been_renamed(trees):

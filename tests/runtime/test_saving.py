@@ -2,6 +2,7 @@
 
 import pytest
 
+from ebbtide.base.shared_files import HeldFile
 from ebbtide.launcher import interface as ranks
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import FetchRanks, StorePart
@@ -149,3 +150,17 @@ def test_a_fault_at_any_moment_of_a_hold_or_a_restore_costs_at_most_a_rollback(m
             stage.notice_losses()
         stage.finish_right()
         assert hits and stage.term <= (3 if blow == "kill" else 2), moment
+
+
+@kinds
+def test_nothing_is_saved_while_ranks_of_two_workers_share_a_deleted_file(model):
+    def held_files(rank, is_captured):
+        return [HeldFile(rank, "inode", "scratch (deleted)", True, is_captured)] * (rank in (0, 5))
+
+    stage = six_ranks(model, iterations=400)
+    stage.habits.held_files = held_files
+    assert stage.run(40, until=lambda: stage.report and stage.report.unsavable)
+    assert stage.report.unsavable.endswith("with rank 5: scratch (deleted)") and not stage.saved
+    stage.habits.held_files = lambda *_: ()
+    assert stage.run(20, until=lambda: stage.saved)
+    stage.finish_right()

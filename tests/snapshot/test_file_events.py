@@ -188,21 +188,14 @@ async def test_a_capture_says_whether_the_rank_holds_locks(mode, states):
             assert (await run.rank.capture()).holds_locks == (case == "locks")
 
 
-async def test_a_capture_searches_for_deleted_files_once_and_only_in_its_own_job(mode, monkeypatch):
-    argv = "/bin/sh", "-c", "touch f g; exec 3< f 4< g; rm f g; echo ready; exec sleep 600"
-    async with (
-        Run(*argv, mode=mode, job="ours") as run,
-        Run(*argv, mode=mode, job="ours") as fellow,
-        Run(*argv, mode=mode, job="theirs") as stranger,
-    ):
-        for one in run, fellow, stranger:
+async def test_a_capture_searches_no_other_process_for_deleted_files_of_the_jobs_folder(mode, monkeypatch):
+    argv = sys.executable, "-Ic", f"import os, time; held = open('f', 'w'); os.unlink('f'){UNTIL_THE_GATE_OPENS}"
+    async with Run(*argv, mode=mode) as run, Run(*argv, mode=mode) as other:
+        for one in run, other:
             await one.until_printed()
-        await fellow.move()
-        await stranger.move()
         monkeypatch.setattr(procfs, "read_bytes", spy := Mock(wraps=procfs.read_bytes))
         await run.checkpoint()
-        assert spy.call_args_list.count(call(f"/proc/{fellow.rank.pid}/maps")) == 1
-        assert call(f"/proc/{stranger.rank.pid}/maps") not in spy.call_args_list
+        assert spy.call_args_list and call(f"/proc/{other.rank.pid}/maps") not in spy.call_args_list
 
 
 AT_ONCE = """

@@ -15,6 +15,7 @@ isolation, beneath    the rules for jobs that are not an operator's; opening a j
 other_writers         keeps a replaced file from losing what another program writes to it meanwhile
 folders, closed_files removing and reading what a job has closed; `cleaners` notices that scratch files were taken
 cluster_files         the names in a cluster's directory; `task_folders` has those of machines and tasks
+shared_files          whether a save would part a deleted file that ranks share
 trouble               a cause with a kind, on which decisions rest
 text, old_names       pieces of messages; module names of earlier releases
 older_ranks           what a rank that holds an earlier release's code cannot use of this one

@@ -24,7 +24,7 @@ Saving and restoring:
     capture, restore        make an image, and its processes again; `fitness` and `restorable` say whether that can work
     pages, restore_memory   memory; `buffer` holds it, and `write_watch`, `sample` and `mould` copy less of it
     save_descriptors, restore_descriptors, sockets      open files
-    sources, known_files    where a restore finds each file's bytes; `holders` and `scratch_files` judge removed ones
+    sources, known_files    where a restore finds each file's bytes; `holders` and `sharing` judge removed ones
     outside_files           what an image may assume of a file outside the rank's folders
 
 Each of the other modules keeps one thing as it was through a move, such as the clocks, ids, timers or listings.

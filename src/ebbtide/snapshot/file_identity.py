@@ -5,6 +5,7 @@ of machines that were made from one image have the same numbers.
 """
 
 import ctypes
+import functools
 import os
 import struct
 from pathlib import Path
@@ -42,4 +43,9 @@ def is_at(path: str, earlier: FileIdentity) -> bool:
 
 def _this_computer() -> tuple[str, str]:
     """Containers on one computer share its boot, and a computer that has been restarted keeps its name."""
-    return Path("/proc/sys/kernel/random/boot_id").read_text().strip(), os.uname().nodename
+    return this_boot(), os.uname().nodename
+
+
+@functools.cache
+def this_boot() -> str:
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()

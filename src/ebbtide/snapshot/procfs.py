@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import os
 import re
+from collections.abc import Callable
 from contextlib import suppress
 
 from msgspec import Struct
@@ -113,6 +114,12 @@ def read_by(tid: int) -> set[tuple[int, str]]:
             if re.match(r"/(proc|sys)(/|$)", name) and not can_be_opened_again(tid, number):
                 found.add((number, name))
     return found
+
+
+def areas_of_files(pid: int, is_wanted: Callable[[str], bool]) -> list[Area]:
+    """Those whose file's name is wanted, with no flags but the usual. It spares the reading of the others."""
+    lines = (line for line in read(f"/proc/{pid}/maps").split("\n") if "/" in line)
+    return [_area(line) for line in lines if is_wanted(line[line.index("/") :])]
 
 
 def areas(pid: int) -> list[Area]:

@@ -21,7 +21,6 @@ from ebbtide.snapshot import (
     calls,
     enclosure,
     file_calls,
-    holders,
     interrupted,
     plain,
     plain_ids,
@@ -114,7 +113,6 @@ class Tracer:
             if tree.setup.cores:
                 os.sched_setaffinity(0, tree.setup.cores)
             begin()
-            holders.name_tracer(tree.setup.job)
             self._freezing = True
             self.begun.set_result(None)
             while tree.tasks and not tree.killed:

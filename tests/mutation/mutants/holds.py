@@ -95,8 +95,8 @@ MUTANTS = [
         PROGRAMS + "ranks_whose_link_has_broken_are_not_saved",
         (
             WORKER,
-            "peer.Held(number, self._obstacle, event.shares_files)",
-            "peer.Held(number, None, event.shares_files)",
+            "peer.Held(number, self._obstacle, event.shares_files",
+            "peer.Held(number, None, event.shares_files",
         ),
     ),
     mutant(

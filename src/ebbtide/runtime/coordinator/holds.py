@@ -19,6 +19,7 @@ from enum import Enum, auto
 
 import numpy as np
 
+from ebbtide.base.shared_files import HeldFile, why_parted
 from ebbtide.protocol import peer
 from ebbtide.runtime.actions import CoordinatorAction, Note, Send
 from ebbtide.runtime.coordinator.edits import Edits
@@ -64,6 +65,7 @@ class Hold:
     answered_at: float = math.inf
     refusal: str = ""
     shares_files: bool = False  # as in `peer.Held`
+    held_files: list[HeldFile] = field(default_factory=list)  # likewise
     was_suspended: bool = False  # the ranks have stood still until the checkpoint was recorded
 
     @property
@@ -176,9 +178,12 @@ class Holds:
             return False
         hold.unanswered.remove(task)
         hold.shares_files |= answer.shares_files
+        hold.held_files += answer.held_files
         hold.answered_at = math.inf if hold.unanswered else now
         if answer.refusal is not None:
             self._refuse(now, hold, answer.refusal, answer.is_ending)
+        elif not hold.unanswered and (cause := why_parted(hold.held_files)):
+            self._refuse(now, hold, cause)
         return answer.refusal is not None or not hold.unanswered
 
     def add_edited(self, now: float, task: int, answer: peer.EditsTaken) -> None:
