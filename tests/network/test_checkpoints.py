@@ -11,6 +11,7 @@ import pytest
 
 from ebbtide.directory.errors import DirectoryError
 from ebbtide.directory.shared_folder import SharedFolder
+from ebbtide.directory.shipped import SHIPPED_AT
 from ebbtide.snapshot.file_events import Create
 from ebbtide.store import directory
 from ebbtide.store.blobs import MissingBlobError
@@ -88,7 +89,7 @@ def test_a_checkpoint_has_nothing_from_after_its_boundary(job):
     job.ranks[1].overwrite("shipped", b"one")
     finish = job.mark()
     past = job.ranks[0].files.journal.past(job.ranks[0].files.journal.interval)
-    with past.version(b"files/shipped") as version:  # so this host has found no record yet
+    with past.version(os.fsencode(SHIPPED_AT / "shipped")) as version:  # so this host has found no record yet
         version.read(0)
     job.ranks[1].overwrite("shipped", b"two")
     finish()
