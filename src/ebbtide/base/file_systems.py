@@ -18,6 +18,11 @@ def is_fuse(path: str) -> bool:
     return _type_of(path) == _FUSE
 
 
+def holds_fuse_file(link: str) -> bool:
+    """The same of a file that is open, by its link in /proc."""
+    return linux.file_system_type(link) == _FUSE
+
+
 def shares_deleted_files(path: str) -> bool:
     """Whether another host can go on using a file that has been deleted, as on Lustre. On NFS it gets ESTALE."""
     return _type_of(path) not in (*_LOCAL, _NFS)

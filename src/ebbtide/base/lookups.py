@@ -102,7 +102,7 @@ class Lookups:
         if not self.is_fuse or not os.access(handle, os.R_OK):
             return closed_files.read_range(handle, offset, size)
         with open(handle, "rb", buffering=0) as file:
-            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # set so late, it stays in the kernel and needs no alignment
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # set after the open, it needs no alignment on FUSE
             data = b""
             while len(data) < size and (more := os.pread(file.fileno(), size - len(data), offset + len(data))):
                 data += more

@@ -23,7 +23,7 @@ Saving and restoring:
     image, head, runs       a saved rank; `home` is the part that holds its temporary files
     capture, restore        make an image, and its processes again; `fitness` and `restorable` say whether that can work
     pages, restore_memory   memory; `buffer` holds it, and `write_watch`, `sample` and `mould` copy less of it
-    save_descriptors, restore_descriptors, sockets      open files
+    save_descriptors, restore_descriptors, sockets      open files; `fuse_locks` has the locks that /proc lacks
     sources, known_files    where a restore finds each file's bytes; `holders` and `sharing` judge removed ones
     outside_files           what an image may assume of a file outside the rank's folders
 

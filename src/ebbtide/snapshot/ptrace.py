@@ -20,7 +20,7 @@ from pathlib import Path
 from msgspec import Struct, field
 
 from ebbtide.snapshot import procfs, x86_64
-from ebbtide.snapshot.head import Counts, Unfinished
+from ebbtide.snapshot.head import Counts, Lock, Unfinished
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.table import Clone, Refusal
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
@@ -154,6 +154,12 @@ class MapOrigin(Struct, frozen=True):
     mark: Mark
 
 
+class PosixLock(Struct, frozen=True):
+    inode: procfs.Inode
+    descriptor: int  # through which it was taken
+    lock: Lock
+
+
 class ProcessNotes(Struct):
     """What the tracer knows of a process, and the kernel does not. Its threads share this."""
 
@@ -177,6 +183,8 @@ class ProcessNotes(Struct):
     earlier_of_ended: dict[int, tuple[int, Counts]] = {}  # by child, for `wait4`
     cpu_readings_ns: dict[str, list[int]] = {}  # its CPU time at each recent stop to read that, by call
     map_origins: dict[int, tuple[MapOrigin, ...]] = {}  # by the number of the file's inode, the latest last
+    posix_locks: list[PosixLock] = []  # for this and the next, see `fuse_locks`
+    posix_locks_after_exec: list[PosixLock] = []
 
     def forked(self) -> "ProcessNotes":
         child = ProcessNotes(self.program, self.lost_program, vdso_at=self.vdso_at, map_origins=dict(self.map_origins))
@@ -188,6 +196,7 @@ class ProcessNotes(Struct):
             self.program_copy.unlink(missing_ok=True)
         self.lost_program, self.program_copy, self.earlier_peaks = None, None, {}
         self.program, self.vdso_at, self.map_origins = "", 0, {}
+        self.posix_locks, self.posix_locks_after_exec = self.posix_locks_after_exec, []
 
     def on_end(self, own_id: int) -> None:
         if parent := self.restored_parent:

@@ -21,6 +21,7 @@ from ebbtide.base.beneath import pinned
 from ebbtide.snapshot import lost_programs, pages, plain, procfs, restorable, sockets, stub, wall_calls, x86_64
 from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
+from ebbtide.snapshot.fuse_locks import F_OFD_SETLK
 from ebbtide.snapshot.head import (
     Epoll,
     EventFd,
@@ -42,7 +43,6 @@ from ebbtide.snapshot.head import (
     Stored,
     TimerFd,
 )
-from ebbtide.snapshot.map_origins import F_OFD_SETLK
 from ebbtide.snapshot.path_calls import UNIX_FAMILY
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.restore_memory import mapping_call, open_flags

@@ -58,6 +58,7 @@ class _Held:
         self.name, self.status = os.readlink(self.link), os.stat(self.link)
         self.inode = procfs.inode(self.status)
         self.first = self  # the first descriptor of the same open file
+        self.mark: Mark | None = None  # of that open file, if this is its first descriptor
         self.info = procfs.read(f"/proc/{task.tid}/fdinfo/{number}")
         _, position, _, flags, _ = self.info.split(None, 4)
         self.position, self.flags = int(position), int(flags, 8) & ~os.O_CLOEXEC
@@ -98,9 +99,12 @@ class DescriptorReader:
         files = {held: self._open_file(held) for held in chain(*tables) if held.first is held}
         self._check_peers()
         return [
-            [Descriptor(held.number, files[held.first], held.close_on_exec, _locks(held)) for held in table]
+            [Descriptor(held.number, files[held.first], held.close_on_exec, self._locks(held)) for held in table]
             for table in tables
         ]
+
+    def _locks(self, held: _Held) -> list[Lock]:
+        return _shown_locks(held) or self._tree.fuse_locks.held_through(held.task, held.number, held.first.mark)
 
     def _check_peers(self) -> None:
         files = self._head.open_files
@@ -118,7 +122,7 @@ class DescriptorReader:
         files.append(OpenFile(held.flags, state))
         may_be_marked = held.inode in self._tree.last_marks and not held.flags & os.O_PATH
         if may_be_marked and (mark := map_origins.mark_of(held.task, held.number, held.inode)):
-            self.marked[mark] = len(files) - 1
+            self.marked[mark], held.mark = len(files) - 1, mark
         return len(files) - 1
 
     def _state(self, held: _Held) -> FileState:
@@ -196,7 +200,7 @@ def _find_duplicates(alike: list[_Held]) -> None:
             first.flip(False)
 
 
-def _locks(held: _Held) -> list[Lock]:
+def _shown_locks(held: _Held) -> list[Lock]:
     locks = []
     for kind, mode, start, last in _LOCK.findall(held.info):
         if kind not in ("POSIX", "FLOCK", "OFDLCK"):
