@@ -88,7 +88,8 @@ def differences(recipe: Recipe, right: Outcome, seen: Outcome) -> list[str]:
 
 def _parts(printed: dict[int, bytes], after: Path, before: Path) -> dict[str, bytes]:
     def contents(folder: Path) -> dict[str, bytes]:
-        return {str(path.relative_to(folder)): path.read_bytes() for path in folder.rglob("*") if path.is_file()}
+        files = (path for path in folder.rglob("*") if path.is_file() and ".ebbtide-notes" not in path.parts)
+        return {str(path.relative_to(folder)): path.read_bytes() for path in files}
 
     written = dict(contents(after).items() - contents(before).items())
     return {f"rank {rank}'s output": data for rank, data in printed.items() if data} | written

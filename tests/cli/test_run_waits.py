@@ -39,7 +39,7 @@ def test_commands_that_follow_jobs_end_when_down_suspends_those(start_cluster, t
         assert "(quick) completed" in several.stderr.readline()
         run_command("down", "-C", cluster.directory, cwd=tmp_path)
         assert [process.wait(30) for process in (run, one, several)] == [os.EX_TEMPFAIL, 1, 1]
-    assert len(os.listdir(tmp_path)) == 500
+    assert len({*os.listdir(tmp_path)} - {".ebbtide-notes"}) == 500
     assert run_command("wait", "-C", cluster.directory, "sh", "quick", cwd=tmp_path, status=os.EX_TEMPFAIL)
 
 

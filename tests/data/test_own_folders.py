@@ -76,7 +76,7 @@ def test_an_own_folder_comes_back_as_after_an_undisturbed_run(site, tmp_path, ki
     run_command("result", "-C", site.directory, job, "--files", ".", cwd=tmp_path / "case")
     steps = int((results / "restart").read_text())
     assert steps and (results / "log").read_text().split() == ["earlier", *map(str, range(steps))]
-    assert set(os.listdir(results)) - {"built"} == {"log", "restart", "stop"}
+    assert set(os.listdir(results)) - {"built", ".ebbtide-notes"} == {"log", "restart", "stop"}
 
 
 def test_a_job_may_own_the_folder_that_holds_its_directory(shared_cluster, tmp_path):

@@ -26,7 +26,7 @@ PEOPLE = {"user1": ["--role", "user"], "user2": ["--max-cores", "6"], "wall": ["
 
 def files_in(folder):
     found = {}
-    for path in folder.rglob("*"):
+    for path in (path for path in folder.rglob("*") if ".ebbtide-notes" not in path.parts):
         with contextlib.suppress(OSError):  # a folder, or a file that a sync has just removed
             found[str(path.relative_to(folder))] = "" if path.name == "braid" else path.read_text(errors="replace")
     return found

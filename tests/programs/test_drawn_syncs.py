@@ -1,10 +1,11 @@
 """A job changes its copy and is rolled back, a user meddles, and syncs are killed. No byte of the user's may go.
 
-`python -m tests.programs.test_drawn_syncs FIRST_SEED END_SEED` runs more seeds.
+`python -m tests.programs.test_drawn_syncs FIRST_SEED END_SEED [appends]` runs more seeds.
 """
 
 import os
 import random
+import re
 import shutil
 import stat
 import subprocess
@@ -12,6 +13,7 @@ import sys
 import tempfile
 import traceback
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from pathlib import Path
 
@@ -23,6 +25,8 @@ from tests.programs.sync_rig import Rig, walk
 
 NAMES = ["a", "b", "c.ignored", "d", "e", "d/a", "d/b.ignored", "d/e", "d/e/a", "e/a"]
 ACTS = ["write", "write", "append", "append", "mkdir", "remove", "move", "move", "link", "hard link", "chmod"]
+SYNCS_OWN = {".ebbtide-kept", ".ebbtide-notes"}
+USERS_WRITE = rb"user[0-9a-f]{16}"
 CHANGES = {"open", "os.rename", "os.link", "os.symlink", "os.remove", "os.mkdir", "os.rmdir", "os.chmod", "os.utime"}
 
 
@@ -63,15 +67,20 @@ def shown(top):
             return found.st_mode, path.read_bytes()
         return found.st_mode, path.is_symlink() and os.readlink(path)
 
-    return {str(path.relative_to(top)): describe(path) for path in walk(top) if ".ebbtide-kept" not in path.parts}
+    return {str(path.relative_to(top)): describe(path) for path in walk(top) if SYNCS_OWN.isdisjoint(path.parts)}
 
 
-def files(top):
-    return {(path, path.read_bytes()) for path in walk(top) if stat.S_ISREG(path.lstat().st_mode)}
-
-
-def contents(top):
-    return {data for _, data in files(top)}
+def files_of(top, by_writes):
+    """A file to which the job appends keeps each of the user's writes, but no longer those alone."""
+    whole = {(path, path.read_bytes()) for path in walk(top) if stat.S_ISREG(path.lstat().st_mode)}
+    if not by_writes:
+        return whole
+    return {
+        (path, one)
+        for path, data in whole
+        if ".ebbtide-notes" not in path.parts
+        for one in re.findall(USERS_WRITE, data)
+    }
 
 
 def sync_until_killed(rig, occasion, calls):
@@ -90,15 +99,20 @@ def sync_until_killed(rig, occasion, calls):
     assert os.waitpid(child, 0)[1] == 0
 
 
-def one_run(top, seed):
+def one_run(top, seed, appends=False):
     """`plain` is what the folder would be with no Ebbtide, and no user."""
+    files = partial(files_of, by_writes=appends)
+
+    def contents(top):
+        return {data for _, data in files(top)}
+
     draw, meddles, is_killed = random.Random(seed), seed % 2, seed % 4 > 1
     case, plain, far = top / "case", top / "plain", top / "far"
     case.mkdir(), far.mkdir(), (far / "a").write_text("a stranger's")
     for _ in range(14):
         change([case], draw, far, b"user")
     subprocess.run(["cp", "-a", case, plain], check=True)
-    rig, users, strangers = Rig(case, "*.ignored"), contents(case), shown(far)
+    rig, users, strangers = Rig(case, "*.ignored", appends), contents(case), shown(far)
     named = files(case)  # each name under which the user has ever put some contents
     history = [[]]  # of each checkpoint, the seeds of the job's changes so far
     subprocess.run(["cp", "-a", case, top / "first"], check=True)
@@ -134,7 +148,11 @@ def one_run(top, seed):
         shown(case),
         {name: one for name, one in shown(plain).items() if b"job" in (one[1] or b"" if stat.S_ISREG(one[0]) else b"")},
     )
-    assert {name: found.get(name) for name in made} == made, "a fetch has left out some of the job's work"
+    if appends and meddles:
+        for name, (_, data) in made.items():
+            assert all(one in found[name][1] for one in re.findall(rb"job[0-9a-f]{16}", data)), "an append is missing"
+    else:
+        assert {name: found.get(name) for name in made} == made, "a fetch has left out some of the job's work"
 
 
 @pytest.mark.parametrize("first", range(0, 400, 100))
@@ -144,14 +162,21 @@ def test_a_folder_follows_its_job_and_keeps_all_of_the_users(tmp_path, first):
         one_run(top, seed)
 
 
+@pytest.mark.parametrize("first", range(0, 200, 100))
+def test_so_it_does_where_appends_come_back_as_appends(tmp_path, first):
+    for seed in range(first, first + 100):
+        (top := tmp_path.resolve() / str(seed)).mkdir()
+        one_run(top, seed, appends=True)
+
+
 def test_a_job_may_remove_its_own_link_to_a_file_that_the_user_has_deleted(tmp_path):
     one_run(tmp_path.resolve(), 3211)
 
 
 if __name__ == "__main__":
-    for seed in range(*map(int, sys.argv[1:])):
+    for seed in range(*map(int, sys.argv[1:3])):
         with tempfile.TemporaryDirectory() as folder:
             try:
-                one_run(Path(folder).resolve(), seed)
+                one_run(Path(folder).resolve(), seed, appends="appends" in sys.argv)
             except Exception as error:
                 print(seed, traceback.extract_tb(error.__traceback__)[-1].line, repr(error))

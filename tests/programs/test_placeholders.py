@@ -97,7 +97,7 @@ def test_a_script_that_reads_the_commands_output_file_is_stopped(run, case, redi
 def test_output_follows_its_file_when_the_script_moves_that(run, case):
     done = run("echo first; mkdir results; mv *.log results; echo last", "> out.log")
     assert (done.returncode, (case / "results/out.log").read_text()) == (0, "first\nlast\n")
-    assert [path.name for path in case.iterdir()] == ["results"]
+    assert {path.name for path in case.iterdir()} == {"results", ".ebbtide-notes"}
 
 
 @pytest.mark.parametrize("name", ["$CASE/stage", "../stage", "$CASE/../new/stage"])

@@ -24,7 +24,8 @@ def run(client, case, script):
 
 
 def texts(folder):
-    return {str(path.relative_to(folder)): path.read_text() for path in folder.rglob("*") if path.is_file()}
+    files = (path for path in folder.rglob("*") if path.is_file() and ".ebbtide-notes" not in path.parts)
+    return {str(path.relative_to(folder)): path.read_text() for path in files}
 
 
 @pytest.fixture(scope="module")
@@ -62,7 +63,8 @@ def test_a_fetch_changes_nothing_behind_a_link_to_a_folder(client, ended, tmp_pa
 def test_what_may_differ_from_a_run_in_place_is_named(client, ended):
     job, case = ended
     (case / "log").write_text("done\n")
-    assert client.sync(job, case).remarks == ["log has changed here too, to the same as the job's version"]
+    assert client.sync(job, case).remarks == ["log has grown here too, so the job's part is added to its end"]
+    assert (case / "log").read_text() == "done\ndone\n"
     case.rename(case.with_name("renamed"))
     with pytest.raises(ClientError, match="has been moved or removed"):
         client.sync(job, case)
@@ -74,7 +76,7 @@ def test_an_input_that_the_job_has_used_up_in_tmpdir_is_kept(client, tmp_path, s
     script = "mv in.gz parts restart $TMPDIR; echo new > restart; cd $TMPDIR; cat in.gz in.gz > in; rm in.gz"
     outcome = client.sync(job := run(client, tmp_path, f"{script}; exit {status}"), tmp_path)
     assert texts(tmp_path) == {"restart": "new\n"} | {f".ebbtide-kept/{job}/{name}": inputs[name] for name in inputs}
-    assert outcome.on_kept == [f"kept the earlier restart, parts/a, in.gz in .ebbtide-kept/{job}"]
+    assert outcome.on_kept == [f"kept the earlier in.gz, parts/a, restart in .ebbtide-kept/{job}"]
 
 
 def test_a_fetch_brings_the_outside_files_that_an_older_release_had_removed(client, tmp_path, monkeypatch):

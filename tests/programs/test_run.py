@@ -20,7 +20,7 @@ from ebbtide.cli.delivery import Delivery
 from ebbtide.cli.stop_signals import StopSignals
 from ebbtide.client import ClientError, RefusedError
 from ebbtide.protocol import api
-from ebbtide.snapshot.stand_in import KEPT_FOLDER
+from ebbtide.snapshot.stand_in import KEPT_FOLDER, NOTES_FOLDER
 from tests.conftest import eventually, quick_cluster, worker_pid
 from tests.launcher.rig import BIN
 from tests.programs import drawn_links
@@ -86,7 +86,8 @@ def contents(folder):
             return found.st_mode, found.st_nlink, path.read_bytes()
         return found.st_mode, path.is_symlink() and os.readlink(path)
 
-    return {path.relative_to(folder): describe(path) for path in folder.rglob("*") if KEPT_FOLDER not in path.parts}
+    paths = (path for path in folder.rglob("*") if {KEPT_FOLDER, NOTES_FOLDER}.isdisjoint(path.parts))
+    return {path.relative_to(folder): describe(path) for path in paths}
 
 
 @pytest.mark.story
@@ -225,7 +226,7 @@ def test_what_the_job_replaces_or_removes_is_kept_and_that_is_no_failure(start, 
     found = {str(path.relative_to(case)): path.read_text() for path in case.rglob("*") if path.is_file()}
     assert (process.returncode, found) == (0, left | {f"{KEPT_FOLDER}/{job}/{name}": kept[name] for name in kept})
     assert re.findall("kept the earlier .*", err) == [
-        f"kept the earlier edited, new, out and 2 more in {KEPT_FOLDER}/{job}"
+        f"kept the earlier edited, new, old/a and 2 more in {KEPT_FOLDER}/{job}"
     ]
     assert "the job removed old, which stays" in err
 
@@ -462,7 +463,7 @@ def test_a_name_that_the_job_has_removed_never_means_a_file_that_has_come_back(s
     go.touch()
     out, err = process.communicate(timeout=PATIENCE_S)
     assert out.split() == [b"ready", b"new", b"case"] and b"in vain" not in err
-    assert (case / "scratch").read_text() == "old\nnew\n"  # no sync has made this file, so the job's line is added
+    assert (case / "scratch").read_text() in ("new\n", "old\nnew\n")  # as a save has come between `rm` and `>>`
 
 
 @pytest.mark.parametrize("line", ["({}; echo last) > out.log", "({}; echo last) | cat | sort > out.log"])

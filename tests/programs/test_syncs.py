@@ -6,7 +6,7 @@ import shutil
 import pytest
 from msgspec import structs
 
-from ebbtide.client.sync import contents
+from ebbtide.client.sync import contents, kept
 from ebbtide.store.chunks import ChunkReader
 from ebbtide.store.trees import PIECE_BYTES, Entry
 from tests.job.test_shipping import write
@@ -39,7 +39,8 @@ def test_a_file_that_cannot_be_fetched_leaves_the_old_one_and_holds_back_removal
     rig.save()
     objects = dict(rig.blobs.objects)
     rig.blobs.objects.clear()
-    assert list(rig.sync("stop").errors) == [b"new", b"restart"]
+    assert list(rig.sync("fetch").errors) == [b"new", b"restart"]
+    assert (list((outcome := rig.sync("stop")).errors), outcome.held_back) == ([b"new"], [b"restart"])
     assert {one.name: one.read_text() for one in case.iterdir()} == {
         "restart": "first",
         "old": "only copy",
@@ -60,10 +61,16 @@ def test_an_edit_that_is_made_during_a_download_is_kept(case, monkeypatch):
     assert (case / "log").stat().st_mode == (rig.copy / "log").stat().st_mode
 
 
-def test_a_kept_file_that_has_been_deleted_is_named_when_a_rollback_needs_it(case):
+@pytest.mark.parametrize("has_hard_links", [True, False])
+def test_a_kept_file_that_has_been_deleted_comes_back_or_is_named_at_a_rollback(case, monkeypatch, has_hard_links):
+    if not has_hard_links:
+        monkeypatch.setattr(kept, "link", lambda *_: False)
     write((rig := Rig(case)).copy, {"mesh": "spoilt"})
-    rig.save(), rig.sync(), (case / ".ebbtide-kept/j/mesh").unlink(), rig.start_again(), rig.save()
-    assert "it is your earlier mesh, which is no longer here" in rig.sync("stop").failures[0]
+    rig.save(), rig.sync(), shutil.rmtree(case / ".ebbtide-kept"), rig.start_again(), rig.save()
+    if has_hard_links:
+        assert not rig.sync("stop").failures and (case / "mesh").read_text() == "mine"
+    else:
+        assert "it is your earlier mesh, which is no longer here" in rig.sync("stop").failures[0]
 
 
 def test_a_listing_cannot_lead_a_fetch_out_of_its_folder(case, tmp_path):

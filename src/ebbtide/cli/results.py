@@ -16,7 +16,7 @@ from ebbtide.base.text import some_of
 from ebbtide.cli import output
 from ebbtide.cli.options import OutFile, job_argument, json_option, with_client
 from ebbtide.client import Client
-from ebbtide.client.errors import ClientError, DamagedDataError, UnreachableError
+from ebbtide.client.errors import ClashError, ClientError, DamagedDataError, UnreachableError
 from ebbtide.client.selections import ArrayInfo, Iterations
 
 PRINTED_BYTES = 64 << 20  # a larger result is fetched only when it is asked for
@@ -216,7 +216,7 @@ def result(
         )
     job = client.job(job).id  # its name may pass to another job between two requests
     if folder:
-        missed, paths = client.missed_files(job), client.save_files(job, folder)
+        missed, paths = _fetch(client, job, folder)
         output.remark(f"Wrote {_some(paths)}" if paths else f"Job {job} has stored no files.")
         if as_json:
             output.print_json(list(map(str, paths)))
@@ -261,13 +261,22 @@ def result(
         output.remark(f"Wrote {save}")
 
 
+def _fetch(client: Client, job: str, folder: Path) -> tuple[list[str], list[Path]]:
+    """Returns why the files may be wrong, in sentences, and their paths."""
+    missed = client.missed_files(job)
+    try:
+        return missed, client.save_files(job, folder)
+    except ClashError as error:
+        return missed + error.clashes, error.paths
+
+
 def _fetch_all(client: Client, jobs: list[str], folder: Path, as_json: bool) -> None:
     """One job's failure does not keep the others' files away."""
     fetched, status = dict[str, list[str]](), 0
     for job, place in client.fetch_folders(*jobs, folder=folder):
         title = f"{job.id} ({job.name})" + f", which is {job.state}" * (job.state != "completed")
         try:
-            missed, paths = client.missed_files(job.id), client.save_files(job.id, place)
+            missed, paths = _fetch(client, job.id, place)
         except UnreachableError:
             raise
         except (ClientError, OSError) as error:

@@ -2,14 +2,15 @@
 
 calls                   `Client`, which has a method for each route of the API; `errors` has what it raises
 access, transport       find the cluster's credentials, and its leading controller
-submission, upload      build a job and send it; `program` does so for an MPI program, and `arrays` for many jobs
+submission, program     build a job, or an MPI program; `arrays` builds many
+sending, upload         send it, and know its repeats
 binaries, own_launchers what can be told of a program before it runs; `python_program` and `variables` tell more
 own_output              finds the files that take the command's output, which are not shipped
 edits                   makes the edit that `ebbtide put` sends
 logs, splicer           read a job's saved and unsaved output as one
 data, saved, objects    read a job's saved data; `selections` picks its iterations
 files                   saves a value as a NumPy or HDF5 file
-sync/                   brings a job's files to the user's folder; `state` is where its notes are kept
+sync/                   brings a job's files to the user's folder; `state` is what commands keep in the home
 """
 
 from typing import TYPE_CHECKING
@@ -19,8 +20,8 @@ from ebbtide.base import older_ranks
 if TYPE_CHECKING or not older_ranks.is_this_process_one():
     from ebbtide.client.access import Access
     from ebbtide.client.calls import Client
-    from ebbtide.client.errors import ClientError, DamagedDataError, RefusedError, UnreachableError
+    from ebbtide.client.errors import ClashError, ClientError, DamagedDataError, RefusedError, UnreachableError
 else:
     Client = older_ranks.refuse
 
-__all__ = ["Access", "Client", "ClientError", "DamagedDataError", "RefusedError", "UnreachableError"]
+__all__ = ["Access", "ClashError", "Client", "ClientError", "DamagedDataError", "RefusedError", "UnreachableError"]

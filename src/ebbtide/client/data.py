@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from ebbtide.base.history import History
-from ebbtide.client.errors import ClientError, DamagedDataError
+from ebbtide.client.errors import ClashError, ClientError, DamagedDataError
 from ebbtide.client.selections import ArrayInfo, Iterations
 from ebbtide.client.transport import Transport, job_path, parse
 from ebbtide.protocol import api
@@ -90,11 +90,18 @@ class DataCalls:
         return self._saved(job).files()
 
     def save_files(self, job: str, folder: Path | str) -> list[Path]:
-        """Syncs a folder with all that the job has written, and returns the paths of the regular files."""
+        """Syncs a folder with all that the job has written, and returns the paths of the regular files.
+
+        Raises `ClashError` if the job has appended to a file that has changed here in some other way.
+        """
         from ebbtide.client.sync.listing import shown
 
         outcome = self._sync(job, Path(folder), "fetch")
-        for remark in (*outcome.remarks, *outcome.on_kept):
+        for remark in (
+            *outcome.remarks,
+            *outcome.on_kept,
+            *(outcome.clashes if outcome.errors or outcome.losses else ()),
+        ):
             log.warning("%s", remark)
         for name, error in outcome.errors.items():
             if isinstance(error, OSError):
@@ -103,6 +110,8 @@ class DataCalls:
         paths = [folder / path.relative_to(root) if path.is_relative_to(root) else path for path in outcome.files]
         if losses := outcome.losses + [f"the file {shown(name)}: {error}" for name, error in outcome.errors.items()]:
             raise DamagedDataError(losses, paths)
+        if outcome.clashes:
+            raise ClashError(outcome.clashes, paths)
         return paths
 
     def missed_files(self, job: str) -> list[str]:

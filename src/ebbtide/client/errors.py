@@ -21,6 +21,14 @@ class UnreachableError(ClientError):
     """No leading controller answered in time. The call may have taken effect; repeating its key is safe."""
 
 
+class ClashError(ClientError):
+    """All the job's files have come, as `paths`. But some could not be joined to what others had written to them."""
+
+    def __init__(self, clashes: list[str], paths: list[Path]) -> None:
+        super().__init__("\n".join(clashes))
+        self.clashes, self.paths = clashes, paths
+
+
 class DamagedDataError(ClientError):
     """Some of what was asked for is damaged in every copy. `losses` names each such part, and `intact` is the rest."""
 

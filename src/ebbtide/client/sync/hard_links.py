@@ -36,14 +36,10 @@ class HardLinks:
     def change_linked(self, first_name: bytes, entry: Entry) -> None:
         """Writes into the shipped file itself, so that its names which were not shipped follow."""
         note = (folder := self._folder).notes[key := LINKED + first_name]
-        names = [
-            name for name, one in folder.notes.by_name.items() if one.version and one.version[:1] == note.version[:1]
-        ]
+        names = [name for name, one in folder.notes.by_name.items() if one.version and one.inode == note.inode]
         for name in (name for name in [*names, first_name] if name != key and folder.is_plain(name)):
             found = status(path := folder.path(name))
-            if found and (
-                found.st_ino == note.version[0] if note.version else folder.is_as_the_job_knew_it(name, found)
-            ):
+            if found and (found.st_ino == note.inode if note.version else folder.is_as_the_job_knew_it(name, found)):
                 break
         else:
             return folder.outcome.remarks.append(f"the other hard links of {shown(first_name)} are left as they were")
@@ -63,6 +59,7 @@ class HardLinks:
             contents.write_in_place(path, found, anchor, entry, numbers)
             anchor.unlink()
         contents.set_attributes(path, entry)
+        folder.must_flush(path, key)
         folder.done(key, entry, bool(note.own) or not is_alike, found)
         anchor.hardlink_to(path)  # since the job may have replaced or removed that name
         return self.offer(entry, anchor)

@@ -9,7 +9,9 @@ import stat
 from contextlib import suppress
 from pathlib import Path
 
+from ebbtide.client.sync import disk
 from ebbtide.client.sync.listing import Listing, is_placeholder
+from ebbtide.client.sync.own_folder import make_notes_folder
 from ebbtide.job.loading.ignoring import IGNORE_FILE
 from ebbtide.snapshot.stand_in import later_names
 
@@ -25,12 +27,15 @@ def note(root: Path, job: str, listing: Listing) -> None:
         and not (is_placeholder(entry) and entry.target == name)
     ]
     if paths and listing.is_in_place:
-        (file := later_names(str(root), job)[-1]).parent.mkdir(exist_ok=True)
+        with_the_notes, with_the_kept = later_names(str(root), job)
+        (file := with_the_notes if make_notes_folder(root) else with_the_kept).parent.mkdir(exist_ok=True)
         file.write_bytes(b"\0".join(paths))
+        disk.flush_all([file, file.parent])
 
 
 def forget(root: Path, job: str) -> None:
     """For when the folder has no such file any longer."""
-    with suppress(OSError):
-        (file := later_names(str(root), job)[-1]).unlink()
-        file.parent.rmdir()
+    for file in later_names(str(root), job):
+        with suppress(OSError):
+            file.unlink()
+            file.parent.rmdir()

@@ -23,26 +23,31 @@ class Outcome:
     waiting: list[bytes] = field(default_factory=list)  # for the job's stop, since they have changed here too
     remarks: list[str] = field(default_factory=list)
     errors: dict[bytes, OSError | DamagedError] = field(default_factory=dict)
+    clashes: list[str] = field(default_factory=list)  # a sentence on each file whose two versions cannot be joined
+    held_back: list[bytes] = field(default_factory=list)  # which the job wrote after one of the `errors`
     losses: list[str] = field(default_factory=list)  # stored lists of files that are damaged
     missed: list[str] = field(default_factory=list)  # as `Client.missed_files` gives
     exit_status: int | None = None  # if these are the files with which a program has ended
 
     def after(self, earlier: "Outcome") -> "Outcome":
         """With what an earlier try has done, whose checkpoint the job has deleted meanwhile."""
-        return replace(self, kept=earlier.kept | self.kept)
+        return replace(self, kept=earlier.kept | self.kept, clashes=earlier.clashes + self.clashes)
 
     @property
     def failures(self) -> list[str]:
         """Why the folder is not as the job has left it, in sentences."""
         causes = {name: getattr(error, "strerror", None) or error for name, error in self.errors.items()}
         failed = [f"{shown(name)} could not be brought back: {cause}" for name, cause in causes.items()]
-        return failed + [f"stored data is damaged beyond repair: {loss}" for loss in self.losses] + self.missed
+        if self.held_back:
+            failed.append(f"so {some(self.held_back)}, which the job wrote later, must wait")
+        damage = [f"stored data is damaged beyond repair: {loss}" for loss in self.losses]
+        return failed + damage + self.clashes + self.missed
 
     @property
     def on_kept(self) -> list[str]:
         """A line that says where the replaced and removed files are, if there are any."""
         tops = dict.fromkeys(b"/".join(place.split(b"/")[:2]) for place in self.kept.values())
-        return [f"kept the earlier {some(self.kept)} in {some(tops)}"] if tops else []
+        return [f"kept the earlier {some(sorted(self.kept))} in {some(tops)}"] if tops else []
 
 
 def some(names: Iterable[bytes]) -> str:
