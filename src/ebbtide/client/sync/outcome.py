@@ -1,5 +1,6 @@
 """What a sync has done, and how that is told."""
 
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
 from pathlib import Path
@@ -7,10 +8,13 @@ from typing import Literal
 
 from ebbtide.base.text import some_of
 from ebbtide.client.sync.listing import shown
+from ebbtide.snapshot.stand_in import KEPT_FOLDER
 from ebbtide.store.redundancy import DamagedError
 
 # While a job runs, only its changes are brought. At its stop, so is what is missing here. A fetch brings everything.
 Occasion = Literal["save", "stop", "fetch"]
+
+_BELOW_THE_JOBS_KEPT = re.compile(f"({re.escape(KEPT_FOLDER)}/[^/]*)/.*".encode(), re.DOTALL)
 
 
 @dataclass
@@ -46,7 +50,7 @@ class Outcome:
     @property
     def on_kept(self) -> list[str]:
         """A line that says where the replaced and removed files are, if there are any."""
-        tops = dict.fromkeys(b"/".join(place.split(b"/")[:2]) for place in self.kept.values())
+        tops = dict.fromkeys(_BELOW_THE_JOBS_KEPT.sub(rb"\1", place, count=1) for place in self.kept.values())
         return [f"kept the earlier {some(sorted(self.kept))} in {some(tops)}"] if tops else []
 
 
