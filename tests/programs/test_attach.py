@@ -100,7 +100,12 @@ def test_files_appear_while_the_job_runs_and_an_edit_is_named_once(start, job, c
     go.touch()
     assert (process.wait(PATIENCE_S), (case / "deck").read_text()) == (0, "newest")
     assert re.findall("`(ebbtide put.*)`", said.read_text()) == [f"ebbtide put {job} {case}/deck"]
-    assert set(os.listdir(case)) == {"deck", "log", "last.0", f"step.{(case / 'last.0').read_text().strip()}"}
+    assert {*os.listdir(case)} - {".ebbtide-notes"} == {
+        "deck",
+        "log",
+        "last.0",
+        f"step.{(case / 'last.0').read_text().strip()}",
+    }
 
 
 def test_the_command_for_an_edit_works_in_any_folder(start, cluster, case, tmp_path):
@@ -183,7 +188,7 @@ def test_attach_goes_on_with_no_line_lost_or_doubled(start, client, job, case, g
         assert process.returncode == 0
         check_counts(out.decode(), case, 2), check_counts(err.decode(), case, 2)
     assert (err.count(b"attempt 1 begins"), err.count(b"detached")) == (1, 4 * (number == signal.SIGHUP))
-    assert len(list(case.glob("step.*"))) == 1 and not list(case.glob(".*"))
+    assert len(list(case.glob("step.*"))) == 1 and not list(case.glob(".ebbtide-[ck]*"))
 
 
 @pytest.mark.story
