@@ -57,11 +57,15 @@ class RemoteNames:
         """Whether a held file's name in /proc no longer leads to it, as far as this host has looked."""
         return self.covers(path) and _inode_number(path) != inode_number
 
-    def name_of(self, path: str, link: str) -> str:
-        """The present name of what a link in /proc leads to, and shows as `path`. With none, it ends in DELETED."""
-        if not (lookups := self._lookups_for(path)):
+    def name_of(self, path: str, link: str, may_be_stale: bool = False) -> str:
+        """The present name of what a link in /proc leads to, and shows as `path`. With none, it ends in DELETED.
+
+        For a call that only reads below a folder, the name `may_be_stale`: any that still leads there will do.
+        """
+        if not (lookups := self._lookups_for(path)) or (may_be_stale and not os.path.isdir(link)):
             return path
-        self.refresh_ways(path)
+        if not may_be_stale:
+            self.refresh_ways(path)
         with unless_gone():
             if not self.is_stale(path, number := os.stat(link).st_ino):
                 return path
