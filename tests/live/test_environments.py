@@ -235,3 +235,17 @@ def test_the_kernel_refuses_a_change_that_the_tracer_does_not_look_at(client, ca
     make_environment(case / "env")
     script = "import os; print(bool(os.statvfs('env/share').f_flag & os.ST_RDONLY))"
     assert printed(client, client.run(["/usr/bin/python3", "-c", script], 1, environment="env").id) == "True\n"
+
+
+def test_links_to_it_come_back_with_its_usual_path_and_never_replace_it(client, case):
+    software = make_environment(case / "env")
+    job = client.run(["sh", "-c", "touch -h env; ln -s $(realpath env/share/table) table"], 1, environment="env").id
+    printed(client, job)
+    client.save_files(job, case)
+    assert not software.is_symlink() and (case / "table").readlink() == software / "share/table"
+
+
+def test_a_job_stops_before_it_makes_a_folder_that_its_user_has_and_that_was_not_shipped(client, case):
+    write(case, {".git/HEAD": "mine", "__pycache__/old": ""})
+    job = client.wait(client.run(["sh", "-c", "mkdir -p __pycache__ .git/refs"], 1).id, PATIENCE_S)
+    assert f"would make {case}/.git, which you have already" in job.error and "--include .git" in job.error

@@ -21,6 +21,7 @@ from ebbtide.protocol import api
 from ebbtide.store.bundle import INDEX_MEMBER
 from tests.cloud.hosts import open_site
 from tests.conftest import eventually, found_under, quick_cluster, worker_pid
+from tests.job.test_shipping import write
 from tests.launcher.rig import BIN, SEAMS, build
 
 PATIENCE_S = 200
@@ -249,3 +250,27 @@ def test_a_waiting_job_gets_no_files_once_its_owner_has_lost_the_right(cluster, 
         operator.revoke_user(taker) if loss == "revoked" else alice.share(hers, taker, None)
         gate.touch()
         assert (ended := operator.wait(his, PATIENCE_S)).state == "cancelled" and "may no longer read" in ended.reason
+
+
+@pytest.mark.parametrize("way", ["files_from", "put"])
+def test_another_persons_work_stays_within_the_folder_that_it_is_brought_to(connect, tmp_path, way):
+    alice, bob = connect(f"alice-{way}"), connect(f"bob-{way}")
+    script = "[ -e ../.profile ] || : > ../.profile; echo his > ../made; rm ../notes; : > tool; chmod 4755 tool"
+    write(tmp_path, {"bob/case/go.sh": script, "bob/notes": "", "home/case/go.sh": "false", "home/.profile": "hers"})
+    write(tmp_path, {"home/notes": "hers"})
+    case, options = tmp_path / "home/case", {"include": ["../notes"]}
+    if way == "files_from":
+        his = bob.run(["sh", "go.sh"], 1, directory=tmp_path / "bob/case", **options).id
+        bob.share(his, f"alice-{way}")
+        hers = alice.run(["true"], 1, directory=case, files_from=his).id
+    else:
+        hers = alice.wait(alice.run(["sh", "go.sh"], 1, directory=case, **options).id, PATIENCE_S).id
+        alice.share(hers, f"bob-{way}", "steer")
+        bob.put(hers, {"go.sh": tmp_path / "bob/case/go.sh", f"{tmp_path}/home/new": tmp_path / "bob/notes"})
+        bob.resume(hers)
+    assert (ended := alice.wait(hers, PATIENCE_S)).state == "completed", ended.error
+    alice.save_files(hers, case)
+    assert {path.name: path.read_text() for path in case.parent.iterdir() if path != case} == dict.fromkeys(
+        [".profile", "notes"], "hers"
+    )
+    assert (case / "_parent/made").read_text() == "his\n" and (case / "tool").stat().st_mode & 0o7777 == 0o755

@@ -43,6 +43,8 @@ def on_path(tree: Tree, task: Task, name: str, registers: Registers, paths: list
     if name.startswith("rename") and paths[1:]:
         return _check_rename(tree, paths[0].host, paths[1].host)
     path, arguments = paths[0], registers.arguments
+    if name.startswith("mkdir"):
+        _check_not_left_out(tree, path.host)
     is_followed = path.links and Withheld.parse(tree.view.inside(path.host))
     link = path.links[-1] if is_followed else _link_of(tree, path.host) or path.host
     if not (file := is_within(link, tree.view.job_folder) and at(link)) or name.startswith("unlink"):
@@ -108,8 +110,19 @@ def _allow_only_a_close(task: Task, name: str, registers: Registers, stop: Calla
     task.if_it_succeeds(watch)
 
 
+def _check_not_left_out(tree: Tree, folder: str) -> None:
+    """A repository or an environment has no placeholder. If the job made its own, a sync would mix the two."""
+    if (stand_in := tree.setup.stand_in) and (path := stand_in.left_out_at(folder)) and not os.path.lexists(folder):
+        raise CannotGoOn(
+            f"the job would make {path}, which you have already, but which was not shipped. Submit the job again with "
+            f"`--include {shlex.quote(os.path.relpath(path, stand_in.directory))}`, or with yours moved away"
+        )
+
+
 def _check_rename(tree: Tree, old: str, new: str) -> None:
     """Within the job's tree a placeholder is renamed like any link. Nothing stands for what an unlisted folder has."""
+    if os.path.isdir(old):
+        _check_not_left_out(tree, new)
     if not (is_within(old, tree.view.job_folder) and (stand_in := tree.setup.stand_in)):
         return
     if (file := at(old)) and not is_within(new, tree.view.job_folder):
