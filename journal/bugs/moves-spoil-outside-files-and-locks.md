@@ -1,6 +1,6 @@
 # A move or a rollback made up bytes in an outside file, or freed a lock there
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), in three ways.
 
@@ -12,4 +12,7 @@ Status: fixed
 
 **Fix.** [An image assumes nothing that a restore cannot check](../outside-files-in-images.md), which also has the costs.
 
-**Test.** `tests/snapshot/test_outside_files.py`, and the case `outside_lock` of `tests/snapshot/states.c`.
+**Left.** An image that 0.6.0 or earlier stored has none of those bytes. Its first restore still makes a missing file anew if the rank only writes to it, and still takes its locks again.
+Refusing the host would strand every suspended job whose log went with its machine, and nothing in such an image tells a log from a table.
+
+**Test.** `tests/snapshot/test_outside_files.py`, the case `outside_lock` of `tests/snapshot/states.c`, and the expected failure in `tests/known_issues/test_files.py`.

@@ -2,11 +2,13 @@
 
 import os
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
 import pytest
 
+from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.snapshot.setup import Mode
 from tests.directory.rig import Job
 from tests.snapshot.hosts import HOSTS
@@ -27,6 +29,24 @@ async def kept_in_the_directory(folder, mode):
     store()
     job.restart()
     return job.fetch(), os.stat(f"{job.ranks[0].cwd}/secret").st_mode & 0o777
+
+
+async def kept_in_a_closed_folder(folder, mode, bits, is_renamed=False):
+    sys.executable = "/usr/bin/python3"  # an ordinary user may be unable to read the Python that runs the tests
+    calls = (job := Job(Path(folder), mode)).ranks[0]
+    calls.mkdir("out"), calls.mkdir("out/deep"), calls.write("out/old", b"old")
+    job.save()
+    calls.write("out/deep/new", b"new"), calls.chmod("out", bits)
+    try:
+        is_renamed and calls.rename("out", "done")
+    except CannotKeepFiles as error:
+        return str(error)
+    job.save()
+    job.move(0)
+    job.save()
+    job.restart()
+    job.save()
+    return job.fetch(), os.stat(f"{job.ranks[0].cwd}/{'done' if is_renamed else 'out'}").st_mode & 0o777
 
 
 async def kept_at_home(folder):
@@ -55,3 +75,14 @@ def test_it_is_saved_moved_and_rolled_back(folder, mode):
 
 def test_it_moves_with_a_ranks_temporary_folder(folder):
     assert HOSTS["user"].run(kept_at_home, folder).split() == ["200", "saved"]
+
+
+@pytest.mark.parametrize("mode", ["shared", "private"])
+@pytest.mark.parametrize("bits", [0o644, 0o000], ids=oct)
+def test_what_lies_in_a_closed_folder_is_saved_moved_and_rolled_back(folder, mode, bits):
+    files = {"out/old": b"old", "out/deep/new": b"new"}
+    assert HOSTS["user"].run(kept_in_a_closed_folder, folder, mode, bits) == (files, bits)
+
+
+def test_a_rename_of_a_folder_that_cannot_be_listed_loses_nothing_in_silence(folder):
+    assert "permission" in HOSTS["user"].run(kept_in_a_closed_folder, folder, "shared", 0o300, True)

@@ -14,6 +14,7 @@ unsaved, continuing   paths that a job may change with no rollback; the command 
 isolation, beneath    the rules for jobs that are not an operator's; opening a job's paths without following its links
 other_writers         keeps a replaced file from losing what another program writes to it meanwhile
 folders, closed_files removing and reading what a job has closed; `cleaners` notices that scratch files were taken
+closed_folders        reaches a name below a folder that a job has closed
 cluster_files         the names in a cluster's directory; `task_folders` has those of machines and tasks
 shared_files          whether a save would part a deleted file that ranks share
 trouble               a cause with a kind, on which decisions rest
