@@ -230,6 +230,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [`ebbtide run` in place of `mpiexec`](in-place-of-mpiexec.md)
 - [A job outlives its terminal](attaching.md)
 - [Running users' own scripts](batch.md)
+- [How a batch starts and stops](how-a-batch-starts-and-stops.md)
 - [Commands that start quickly, and a page with no dependencies](commands-and-pages.md)
 - [Starting and stopping a cluster without a supervisor](up-and-down.md)
 - [Operating: slow ranks, alerts and proxies](operating.md)

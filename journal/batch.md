@@ -18,7 +18,7 @@ of suspensions or refused flags, and Slurm kills the whole script at a time limi
 **The table of flags is closed.** An unknown flag may take a value, so skipping it could even change which program runs. Flags that only place ranks are ignored, since the bits are the same at every placement.
 The number of ranks is never taken from a host file or a count of cores. Unknown `#SBATCH` options are only named, since each has a line or word of its own, and nearly all describe machines, accounts or mail.
 
-**`PATH` alone was not enough.** A typical script begins with `module load`, which puts the real `mpirun` first, and the solver would then run on the login host with no word. Shell functions win over `PATH`, so the script's copy defines them on its first line.
+**`PATH` alone was not enough.** A typical script begins with `module load`, which puts the real `mpirun` first, and the solver would then run on the login host with no word. Shell functions win over `PATH`, so the script's copy defined them on its first line ([no longer](how-a-batch-starts-and-stops.md#finding-the-launchers)).
 
 **The copy lies beside the script.** Slurm copies a script because users edit it for the next case, and a shell reads as it goes. But `Allrun` begins with `cd "${0%/*}"`, so a copy in a spool folder would run in the wrong place.
 `sh -c '. copy' script` keeps `$0`, but makes the common test of `BASH_SOURCE` against `$0` fail, and such a script then silently does nothing.

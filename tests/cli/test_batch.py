@@ -9,8 +9,9 @@ from pathlib import Path
 import pytest
 
 from ebbtide.base.tomlfile import ConfigError
-from ebbtide.cli.batch import flags
-from ebbtide.cli.batch.directives import read_directives, seconds
+from ebbtide.cli.batch import flags, variables
+from ebbtide.cli.batch.directives import read_directives
+from ebbtide.cli.batch.values import seconds
 from ebbtide.client.submission import JobConfig, prepare
 from tests.conftest import eventually, run_command
 from tests.job.test_shipping import write
@@ -170,11 +171,13 @@ def test_a_kill_stops_the_script_and_cancels_its_job(shared_cluster, case):
 
 def test_a_workflow_gets_the_same_launchers_on_its_path(shared_cluster, case, tmp_path):
     export = run_command("launchers", "my bin", cwd=tmp_path).stdout
-    step = f"{export} echo 1 > mesh; EBBTIDE_RUN_OPTIONS='--name rule' mpiexec -genv MODEL les -n 2 ./solver"
-    subprocess.run(["sh", "-c", step], cwd=case, stdin=subprocess.DEVNULL, check=True)
+    step = f"PATH={BIN}:$PATH; echo 1 > mesh; EBBTIDE_RUN_OPTIONS=--name=rule mpiexec -genv MODEL les -n 2 ./solver"
+    names = "OMP_NUM", "GOTO_NUM", "OPENBLAS_NUM", "MKL_NUM", "NUMEXPR_NUM", "VECLIB_MAXIMUM"  # as Snakemake sets them
+    workflow = " ".join([export, *(f"{name}_THREADS=2" for name in names), 'sh -c "$0"'])
+    subprocess.run(["sh", "-c", workflow, step], cwd=case, stdin=subprocess.DEVNULL, check=True)
     assert (case / "solution").read_text() == "3 les\n"
     with shared_cluster.client() as client:
-        assert client.job("rule").state == "completed"
+        assert (client.job("rule").state, client.job("rule").spec.threads) == ("completed", 1)
     run_command("launchers", "my bin", cwd=tmp_path)
     assert "not Ebbtide's" in run_command("launchers", "case/module", cwd=tmp_path, status=2).stderr
 
@@ -197,7 +200,7 @@ def launch(line, **slurm):
             {"A", "OMPI_MCA_coll_tuned_priority"},
         ),
         ("mpiexec -ppn 4 -genv A -1 -env B=2 -genvall", {"JOB_NUM_NODES": 2, "NTASKS": 2}, 8, {"A", "B"}),
-        ("srun -n4 -uK1 --exclusive=user --cpu-bind cores --export=ALL,A=1 --", {"NTASKS": 9}, 4, {"A"}),
+        ("srun -n4 -uK1 --exclusive=user --cpu-bind cores --export=ALL,A=1 -W0 --", {"NTASKS": 9}, 4, set()),
         ("srun", {"JOB_NUM_NODES": 3}, 3, {}),
         ("srun -N 2 --ntasks-per-node=5", {}, 10, {}),
     ],
@@ -217,7 +220,9 @@ def test_usual_flags_are_followed_or_ignored(line, slurm, ranks, variables):
         ("mpirun -n 2 --stdin all ./solver", {}, "--stdin is refused: standard input"),
         ("mpirun -n 2 --novel ./solver", {}, "--novel is refused"),
         ("srun -ul ./solver", {}, "-l is refused"),
-        ("srun --export=NONE ./solver", {}, "must begin with ALL"),
+        ("srun -i 3 ./solver", {}, "all, 0 or none"),
+        ("srun --wait=60 ./solver", {}, "may only be 0"),
+        ("srun ./solver", {"JOB_NUM_NODES": 2, "NTASKS_PER_SOCKET": 8}, "give the number of ranks"),
         ("mpirun -np ./solver", {}, "-np: './solver' is not a whole number"),
         ("mpirun -genv A", {}, "-genv lacks its value"),
     ],
@@ -231,12 +236,12 @@ def test_directives_are_read_as_slurm_reads_them():
     text = (
         "#!/bin/sh\n#SBATCH -n8 --job='a b' --export=NONE,A=1\n##SBATCH -n 2\n#SBATCH --mem=4G -c 2\nls\n#SBATCH -n 3"
     )
-    read = read_directives("job.sh", text)
+    read = read_directives("job.sh", text, {})
     assert (read.ntasks, read.job_name, read.cpus_per_task) == (8, "a b", 2)
     assert read.unused == ["--mem=4G", "-n 3 (it follows the first command)"]
-    variables = read.variables({"HOME": "/home", "OTHER": "x", "SLURM_NODELIST": "n1"}, "7", "/case")
-    assert {name for name in variables if not name.startswith("SLURM_")} == {"HOME", "A"}
-    assert "SLURM_NODELIST" not in variables
+    given = variables.of_a_script(read, "7", {"HOME": "/home", "OTHER": "x", "SLURM_NODELIST": "n1"})
+    assert {name for name in given if not name.startswith("SLURM")} == {"HOME", "A"}
+    assert "SLURM_NODELIST" not in given
     times = ["90", "1:30", "1:30:00", "2-1", "1-0:1", "UNLIMITED"]
     assert list(map(seconds, times)) == [5400, 90, 5400, 176400, 86460, 0]
 
@@ -245,7 +250,11 @@ def test_directives_are_read_as_slurm_reads_them():
     "line",
     [
         "--array=9-1",
-        "-a 1-9%0",
+        "-a 1-9%many",
+        "--hold",
+        "--test-only",
+        "--ntask=3",
+        "-n",
         "-d singleton",
         "-d afterok",
         "hetjob",
@@ -256,7 +265,15 @@ def test_directives_are_read_as_slurm_reads_them():
 )
 def test_a_directive_that_cannot_be_followed_is_refused_with_its_line(line):
     with pytest.raises(ConfigError, match=f"job.sh, line 2: cannot follow `#SBATCH {line}`"):
-        read_directives("job.sh", f"#!/bin/sh\n#SBATCH {line}\n")
+        read_directives("job.sh", f"#!/bin/sh\n#SBATCH {line}\n", {})
+
+
+def test_what_slurm_would_follow_and_a_batch_does_not_is_named():
+    text = "#PBS -l nodes=1:ppn=3\n#SBATCH -Qn2 --site-own 5\ncat <<END\n#SBATCH --comment=Monday's\nEND"
+    read = read_directives("job.sh", text, {"SBATCH_PARTITION": "short"})
+    late = "--comment=Monday's (it follows the first command)"
+    assert read.unused == ["#PBS -l nodes=1:ppn=3", "-Q", "--site-own", "5", late, "$SBATCH_PARTITION"]
+    assert read.ntasks == 2
 
 
 def prepare_script(folder, text, command=("./go",)):

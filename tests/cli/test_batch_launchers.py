@@ -9,6 +9,7 @@ import pytest
 from ebbtide.cli.batch import wrappers
 from ebbtide.fabric import library
 from tests.cli.scripts import desk_on
+from tests.launcher.rig import BIN
 
 
 @pytest.fixture
@@ -26,6 +27,19 @@ int main(int count, char **words, char **variables) {
     return posix_spawnp(&child, words[1], NULL, NULL, words + 1, variables) || wait(NULL) < 0;
 }
 """
+SOLVER = r"""
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+int main(int count, char **words) {
+    int rank, size;
+    MPI_Init(0, 0), MPI_Comm_rank(MPI_COMM_WORLD, &rank), MPI_Comm_size(MPI_COMM_WORLD, &size);
+    if (count > 1 && rank == 1) abort();
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (!rank) printf("%d\n", size);
+    return MPI_Finalize();
+}
+"""
 FORMS = [
     "mpirun --version",
     "(exec mpirun --version)",
@@ -37,6 +51,7 @@ FORMS = [
     f'{sys.executable} -c \'import subprocess; subprocess.run(["mpirun", "--version"])\'',
     "./starter mpirun",
     "./starter mpirun --version",
+    "PATH=/usr/bin ./static mpirun",
     "(PATH=/usr/bin; mpirun --version)",
     "(PATH=/usr/bin; srun --version)",
     "LD_LIBRARY_PATH=$PWD/broken mpirun --version",
@@ -46,9 +61,8 @@ FORMS = [
 def test_no_way_of_starting_a_launcher_reaches_the_one_that_a_module_has_put_first(desk):
     desk.put("module/mpirun", "#!/bin/sh\necho real")
     desk.put("broken/libc.so.6", "no library")
-    subprocess.run(
-        ["gcc", "-fsanitize=address", "-xc", "-", "-o", desk.case / "starter"], input=STARTER, text=True, check=True
-    )
+    for name, option in {"starter": "-fsanitize=address", "static": "-static"}.items():
+        subprocess.run(["gcc", option, "-xc", "-", "-o", desk.case / name], input=STARTER, text=True, check=True)
     lines = [f"{form} > said.{number}" for number, form in enumerate(FORMS)]
     start = ["#!/bin/bash", "PATH=$PWD/module:$PATH", "export ASAN_OPTIONS=detect_leaks=0"]
     desk.put("job.sh", "\n".join([*start, *lines, "$PWD/module/mpirun > by-path 2>&1"]))
@@ -93,6 +107,17 @@ def test_a_step_can_read_the_batchs_output_and_its_own_log_has_no_line_of_ebbtid
     desk.through("job.sh")
     assert desk.text("first") == desk.text("second") == "Energy 5\n"
     assert desk.text("slurm-*.out").count("ebbtide: submitted") == 2
+
+
+@pytest.mark.parametrize("compiler", [BIN / "mpicc", "mpicc.openmpi"], ids=["mpich", "open_mpi"])
+def test_slurms_variables_mislead_no_mpi_and_a_crash_in_one_ends_the_step(desk, compiler):
+    subprocess.run([compiler, "-xc", "-", "-o", desk.case / "solver"], input=SOLVER, text=True, check=True)
+    desk.put(
+        "job.sh",
+        "#SBATCH -N 2 -n 3\nsrun ./solver > seen; mpirun ./solver >> seen; srun ./solver crash; echo $? >> seen",
+    )
+    desk.through("job.sh")
+    assert desk.text("seen") == "3\n3\n134\n"
 
 
 def test_launchers_work_where_no_program_may_run_from_the_temporary_folder(desk):

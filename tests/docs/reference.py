@@ -53,7 +53,7 @@ def one_command(name, command, described):
     yield f"- **`{' '.join([name, *usage])}`** {first_paragraph(command.help)}"
     repeated = {}
     for option in command.params:
-        if not isinstance(option, click.Option) or COMMON_OPTIONS & set(option.opts):
+        if not isinstance(option, click.Option) or option.hidden or COMMON_OPTIONS & set(option.opts):
             continue
         entry = f"`{spelling(option)}` {option.help or ''}".rstrip()
         if (first := described.setdefault(entry, name)) == name:

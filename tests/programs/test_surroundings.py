@@ -48,6 +48,15 @@ def test_each_rank_has_a_temporary_folder_that_the_others_can_reach(tmp_path, de
     assert outcome == (0, None, {(0, 1): b"0\n", (1, 1): b"1\n"}, {})
 
 
+def test_a_temporary_folder_that_the_caller_has_put_in_the_jobs_own_is_the_ranks_too(tmp_path, monkeypatch):
+    (staged := tmp_path / "case/tmp").mkdir(parents=True)
+    monkeypatch.setenv("TMPDIR", str(staged))
+    program, _ = plan_program(["sh", "-c", "echo $TMPDIR"], str(staged.parent))
+    monkeypatch.undo()
+    outcome, _ = run(structs.replace(program_spec([], 1), program=program), staged.parent)
+    assert outcome.printed == {(0, 1): f"{staged}\n".encode()}
+
+
 def test_a_script_with_no_first_line_gets_the_callers_stack_limit_and_umask(tmp_path):
     (case := tmp_path / "case").mkdir()
     (case / "script").write_text("until [ -e $1 ]; do sleep 0.05; done; ulimit -s; umask")

@@ -91,7 +91,7 @@ def see_through(
             if not failures and job.state == "completed":
                 delivery.note_files()
                 syncer.forget()
-            failures += relay.finish(job.state in api.ENDED)
+            failures += relay.finish(job)
     delivery.close()
     is_incomplete = bool(failures)
     with suppress(ClientError):

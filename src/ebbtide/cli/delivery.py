@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from ebbtide.base import linux
 from ebbtide.cli import writer
+from ebbtide.cli.repeats import Repeats
 from ebbtide.cli.writer import ORDER, RECORD
 from ebbtide.client import ClientError
 from ebbtide.client.state import state_file, wait_for_lock
@@ -35,6 +36,7 @@ class Delivery:
             os.ftruncate(self._file, 0)
         data = os.pread(self._file, os.fstat(self._file).st_size // RECORD.size * RECORD.size, 0)
         self.is_first = not data
+        self.repeats = Repeats(state_file(job, "tails"), takes_up=not self.is_first)
         (self._has_files, self._remarked_us), *records = RECORD.iter_unpack(data or bytes(RECORD.size))
         self.positions = {(at // 2, 1 + at % 2): record for at, record in enumerate(records) if record[1]}
         self._record_the_rest()

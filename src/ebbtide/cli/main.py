@@ -9,6 +9,7 @@ from typing import Any
 
 import click
 
+from ebbtide.base.batch_variables import PYTHON_VARIABLE
 from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cli import output
 from ebbtide.client import ClientError, RefusedError
@@ -141,6 +142,8 @@ def main() -> None:
     sys.set_int_max_str_digits(0)  # a job's result may be an integer of any length
     # Or importing NumPy spins for 0.1 s on every core. OpenBLAS still reads this old name, which no job inherits.
     os.environ.setdefault("GOTO_NUM_THREADS", "1")
+    if PYTHON_VARIABLE in os.environ:  # a cluster that a script starts must not get that script's launchers
+        os.environ[PYTHON_VARIABLE] = ""
     atexit.register(gc.freeze)  # or Python takes a tenth of a second to collect all modules as it exits
     try:
         cli(prog_name="ebbtide")

@@ -11,7 +11,7 @@ from ebbtide.cli.logs import OWN_PREFIX
 from ebbtide.cli.writer import write_some
 from ebbtide.client import Client
 from ebbtide.client.own_output import remarks_descriptor
-from ebbtide.client.splicer import UNSAVED_FOLLOWS
+from ebbtide.client.splicer import LINE_BYTES, UNSAVED_FOLLOWS
 from ebbtide.job.printed import STDERR, STDOUT
 from ebbtide.protocol import api
 
@@ -42,6 +42,8 @@ class Relay:
         self._awaits_saving = {stream: not os.isatty(number) for stream, number in self._descriptors.items()}
         self._follows = True
         self._failures: list[str] = []
+        self._unfinished: dict[tuple[int, int], api.LogLine] = {}  # saved lines that lack their end, by rank and stream
+        self._long_line: tuple[int, int] | None = None  # the rank and stream of one that has been written in part
         self._lock = threading.Lock()
         self._readers = [
             threading.Thread(target=self._copy, args=(saved,), daemon=True)
@@ -50,11 +52,19 @@ class Relay:
         for reader in self._readers:
             reader.start()
 
-    def finish(self, has_ended: bool) -> list[str]:
+    def finish(self, job: api.JobStatus) -> list[str]:
         """Copies the rest, and returns what went wrong. The log of a job that is only suspended has no end."""
-        self._follows = has_ended
+        self._follows = job.state in api.ENDED
         for reader in self._readers:
             reader.join()
+        # Once the job is resumed, another rank's line could come between the two parts of one that a stop has cut.
+        is_cut = job.state != "completed" and job.exit_status is None and job.spec.blocks > 1
+        for entry in self._unfinished.values():
+            if is_cut:
+                say(f"rank {entry.rank} has yet to finish the line: {entry.text}")
+            else:
+                self._write_saved(entry)
+        self._delivery.repeats.remember(job.state)
         if self.write_error and not isinstance(self.write_error, BrokenPipeError):
             self._failures.append(f"its output could not be written: {self.write_error.strerror}")
         return [f"{failure}. See `ebbtide logs {self._job}`" for failure in dict.fromkeys(self._failures)]
@@ -75,10 +85,27 @@ class Relay:
                 elif is_unsaved and self._awaits_saving[entry.stream]:
                     lines = entry.text.removesuffix("\n").split("\n")
                     _print_marked("\n".join(f"unsaved: {line}" for line in lines), STDERR)
-                elif saved == self._awaits_saving[entry.stream]:
+                elif saved and self._awaits_saving[entry.stream]:
+                    self._take_saved(entry, entry.rank)
+                elif not (saved or self._awaits_saving[entry.stream]):
                     self._write(entry)
         except Exception as error:  # whatever ends this thread, the exit status must not claim that the output is whole
             self._failures.append(f"some of its output is missing: {error}")
+
+    def _take_saved(self, entry: api.LogLine, rank: int) -> None:
+        """Unless a line is very long, the log gives a part of it only at a gap or its end, which `finish` judges."""
+        if begun := self._unfinished.pop((rank, entry.stream), None):
+            self._write_saved(begun)
+        ends_long_line = self._long_line == (rank, entry.stream)
+        self._long_line = (rank, entry.stream) if len(entry.data) >= LINE_BYTES and entry.text[-1] != "\n" else None
+        if entry.text.endswith("\n") or self._long_line or ends_long_line:
+            self._write_saved(entry)
+        else:
+            self._unfinished[rank, entry.stream] = entry
+
+    def _write_saved(self, entry: api.LogLine) -> None:
+        if entry.stream not in self._broken and (new := self._delivery.repeats.new_part(entry.printout)).data:
+            self._write(entry if new.offset == entry.offset else api.LogLine.of(new))
 
     def _write(self, entry: api.LogLine) -> None:
         """After a write has failed, no later one may leave a gap in the stream."""

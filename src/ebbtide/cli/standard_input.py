@@ -9,6 +9,7 @@ import stat
 import subprocess
 import sys
 import tempfile
+import termios
 import threading
 import time
 from collections.abc import Iterator
@@ -16,6 +17,7 @@ from collections.abc import Iterator
 import msgspec
 
 from ebbtide.base.text import size_text
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.cli import output
 from ebbtide.client import Client, ClientError
 from ebbtide.client.access import Access
@@ -48,6 +50,27 @@ def standard_input() -> Iterator[str | None]:
             remark.cancel()
         copy.flush()
         yield copy.name if os.path.getsize(copy.name) else None
+
+
+@contextlib.contextmanager
+def input_for_an_array() -> Iterator[str | None]:
+    """Yields a copy of a file that is standard input. It takes nothing from it, since a loop may be reading it too."""
+    kind = stat.S_IFMT(os.fstat(0).st_mode) if _is_readable() else None
+    if kind in (stat.S_IFIFO, stat.S_IFSOCK):
+        is_open = may_never_end()
+        if fcntl.ioctl(0, termios.FIONREAD, bytes(4)) != bytes(4):
+            raise ConfigError("an array cannot read a pipe; give its input with `< FILE`, or add `< /dev/null`")
+        if is_open:
+            output.remark("ebbtide: an array cannot read a pipe, so its jobs get no standard input")
+    if kind != stat.S_IFREG:
+        yield None
+        return
+    with tempfile.NamedTemporaryFile(prefix="ebbtide-stdin-") as copy:
+        start = os.lseek(0, 0, os.SEEK_CUR)
+        while piece := os.pread(0, INPUT_PIECE_BYTES, start + copy.tell()):
+            copy.write(piece)
+        copy.flush()
+        yield copy.name if copy.tell() else None
 
 
 def _is_readable() -> bool:

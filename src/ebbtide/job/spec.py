@@ -1,9 +1,9 @@
 """What a job is, as everyone outside its own code sees it."""
 
 import shlex
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 MAX_BLOCKS = 65_536
 MAX_PRIORITY = 1000  # and its negative is the least
@@ -48,6 +48,17 @@ class Interpreter(Struct, frozen=True):
     is_ebbtides: bool  # Ebbtide is installed in it, so a machine that lacks it uses the Python of its own Ebbtide
 
 
+class Step(Struct, frozen=True):
+    """What a script's `srun` asks of a program, beyond `mpiexec`'s rules.
+
+    A task that is not in MPI may crash without ending the others, and the program's status is the highest of any task.
+    """
+
+    nodes: Annotated[int, Meta(ge=1)] = 1  # that its tasks are told of
+    input_to_all: bool = True  # otherwise only rank 0 reads standard input
+    kills_on_bad_exit: bool = False  # the first task that fails ends the others
+
+
 class Program(Struct, frozen=True):
     """An MPI program, which runs unchanged with one rank for each of the job's blocks."""
 
@@ -61,6 +72,8 @@ class Program(Struct, frozen=True):
     stack_bytes: int | None = None  # the submitter's soft limit, or -1 for none
     # The directory's place in a bundle that has the user's files by their real paths. Empty in older jobs.
     start: str = ""
+    temporary: str | None = None  # the submitter's TMPDIR, if it is among the job's files. Otherwise each rank has one
+    step: Step | None = None  # if `srun` has submitted it
 
 
 class ShippedEnvironment(Struct, frozen=True):

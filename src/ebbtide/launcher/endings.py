@@ -10,6 +10,7 @@ from ebbtide.fabric.formats import PMI_FD
 from ebbtide.fabric.library import library_folder
 from ebbtide.job.process import crashes
 from ebbtide.job.process.position import Position
+from ebbtide.job.spec import Step
 from ebbtide.launcher.interface import Aborted, Crashed, Failed
 
 _MPI_LIBRARY = re.compile(rb"/libmpi(ch|_abi)?\.so")
@@ -31,6 +32,19 @@ def cut_short(rank: int, status: int) -> Aborted:
     """A program's rank has died of its own signal, or has left without `MPI_Finalize`."""
     how = f"was {_describe(status)}" if status < 0 else f"exited with status {status}, without calling MPI_Finalize"
     return Aborted(abs(status) or 1, f"rank {rank} {how}")
+
+
+def of_a_task(rank: int, step: Step, status: int, mpi_status: int | None) -> Aborted | None:
+    """By `srun`'s rules, or None if the other tasks go on. `mpi_status` is that of a process that has died in MPI."""
+    if mpi_status is not None:
+        status = status or mpi_status
+        cause = cut_short(rank, status).cause
+    elif status and step.kills_on_bad_exit:
+        how = f"was {_describe(status)}" if status < 0 else f"exited with status {status}"
+        cause = f"rank {rank} {how}, and `srun --kill-on-bad-exit` ends the others"
+    else:
+        return None
+    return Aborted(128 - status if status < 0 else status or 1, cause)
 
 
 def block_crashed(rank: int, status: int, position: Position | None, stacks: bytes) -> Crashed:

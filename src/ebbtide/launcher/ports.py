@@ -126,14 +126,16 @@ class Ports:
             self._on_fabric(event)
 
     async def _read_input(self, settings: Settings, rank: int, offset: int) -> bytes:
-        """Only rank 0 of a program has any standard input."""
-        program = settings.spec.program if rank == 0 else None
+        """Only rank 0 of a program has any standard input, unless `srun` gives it to all."""
+        program = settings.spec.program
+        if rank != 0 and not (program and program.step and program.step.input_to_all):
+            return b""
         if program and program.stdin:
             with beneath(settings.code, program.stdin) as name, io.FileIO(name) as file:
                 return os.pread(file.fileno(), _PIPE_BYTES, offset)
-        return await self._await_piece(settings, offset) if program and program.stdin_stream else b""
+        return await self._await_piece(settings, rank, offset) if program and program.stdin_stream else b""
 
-    async def _await_piece(self, settings: Settings, offset: int) -> bytes:
+    async def _await_piece(self, settings: Settings, rank: int, offset: int) -> bytes:
         """Input that cannot come fails the job only once the rank asks for it, since many programs read none."""
         was_awaited, polls = False, count(1)
         while True:
@@ -145,11 +147,12 @@ class Ports:
                 pass
             except NoMoreInputError as error:  # it must show twice, since a listing can miss a new piece
                 if (is_awaited := await self._input.is_awaited()) and was_awaited:
-                    raise CannotGoOn(f"rank 0 waits for standard input that {error}") from None
+                    raise CannotGoOn(f"rank {rank} waits for standard input that {error}") from None
                 was_awaited, may_come = is_awaited, False
             if is_awaited := await self._input.is_awaited(by_any_thread=may_come):
                 self._emit(AwaitsInput())
             if next(polls) % NAMED_INPUT_POLLS == 0 and not self._has_named_wait and is_awaited:
-                print("ebbtide: rank 0 waits for standard input from the command that submitted it", file=sys.stderr)
+                waiting = f"rank {rank} waits for standard input from the command that submitted it"
+                print(f"ebbtide: {waiting}", file=sys.stderr)
                 self._has_named_wait = True
             await asyncio.sleep(INPUT_POLL_S)

@@ -18,7 +18,7 @@ from ebbtide.snapshot.view import AT_CWD
 def launch(tree: Tree, command: Command, template: Template | None) -> None:
     """Leaves the rank frozen."""
     home.make(tree.view.home)
-    temporary = tree.setup.inside(tree.setup.temporary or TEMPORARY)
+    temporary = command.temporary or tree.setup.inside(tree.setup.temporary or TEMPORARY)
     command = structs.replace(command, argv=list(command.argv), env={**command.env, "TMPDIR": temporary})
     given = tree.setup.given
     tree.prints_freely = given.keys() >= set(printing.STREAMS)

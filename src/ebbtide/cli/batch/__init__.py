@@ -3,6 +3,8 @@
 The submission:
 command.py      `ebbtide batch` and `ebbtide launchers`
 directives.py   reads a script's `#SBATCH` lines
+values.py       reads the values of Slurm's options
+variables.py    Slurm's variables, for a script and for its steps
 script.py       freezes the script's text, and lays it out when a task starts
 tasks.py        each run of the script, and its streams
 endings.py      how each batch has ended, for `--dependency` and `--wait`

@@ -1,47 +1,18 @@
-"""Reads the `#SBATCH` lines of a script, and gives the script the variables and files that Slurm would."""
+"""Reads what `sbatch` would: a script's `#SBATCH` lines, and the `SBATCH_*` variables that override them.
 
-import argparse
-import getpass
+Each request is followed, refused, or named as unused. None is passed over in silence.
+"""
+
 import re
 import shlex
-from collections.abc import Callable, Mapping
+from collections import deque
+from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass, field
-from itertools import pairwise
-from typing import NoReturn, Self
+from typing import NamedTuple
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cli.batch import values
 from ebbtide.cli.batch.endings import Dependency, dependencies
-from ebbtide.client.arrays import indices
-
-# Ignoring these would run the script at another time, or another number of times, than its author meant.
-_REFUSED = {
-    ("-b", "--begin"): "the script starts at once",
-    ("--wrap",): "put the command in the script",
-}
-TASKS_AT_ONCE = 32  # of an array that sets no limit, since each is a script on this host
-_LOGINS_VARIABLES = re.compile(r"HOME|USER|LOGNAME|SHELL|PATH|LANG|TMPDIR|EBBTIDE_.*")
-
-
-@dataclass(frozen=True)
-class Array:
-    indices: list[int]  # in rising order
-    at_once: int
-
-    @classmethod
-    def parse(cls, text: str) -> Self:
-        """Reads Slurm's `0-19%4`. Raises ValueError."""
-        numbers, has_limit, limit = text.partition("%")
-        try:
-            return cls(sorted(indices(numbers)), count(limit) if has_limit else TASKS_AT_ONCE)
-        except ConfigError as error:
-            raise ValueError(str(error)) from None
-
-    def variables(self, batch: str, index: int, job: str) -> dict[str, str]:
-        first, last, steps = self.indices[0], self.indices[-1], {b - a for a, b in pairwise(self.indices)}
-        task = {"ID": index, "COUNT": len(self.indices), "MIN": first, "MAX": last}
-        task["STEP"] = steps.pop() if len(steps) == 1 else 1
-        jobs = {"SLURM_ARRAY_JOB_ID": batch, "SLURM_JOB_ID": job, "SLURM_JOBID": job}
-        return jobs | {f"SLURM_ARRAY_TASK_{name}": str(value) for name, value in task.items()}
 
 
 @dataclass
@@ -57,129 +28,168 @@ class Directives:
     open_mode: str = "truncate"
     chdir: str = "."
     time_s: float = 0.0  # 0 for no limit
-    export: str = "ALL"
-    array: Array | None = None
+    export: values.Export | None = None
+    array: values.Array | None = None
     dependency: list[Dependency] = field(default_factory=list)
     workers: int | None = None  # Ebbtide's own, which only the command line gives
     unused: list[str] = field(default_factory=list)  # as they were written
-
-    def variables(self, inherited: Mapping[str, str], batch: str, folder: str) -> dict[str, str]:
-        """The script's environment. `folder` is the one from which it was submitted."""
-        exported = self.export.split(",")
-        kept = {
-            name: value
-            for name, value in inherited.items()
-            if not name.startswith("SLURM_")  # those of an allocation around this command
-            and (exported[0].upper() == "ALL" or name in exported or _LOGINS_VARIABLES.fullmatch(name))
-        }
-        ntasks = self.ntasks or (self.ntasks_per_node and self.ntasks_per_node * (self.nodes or 1))
-        nodes = self.nodes or (-(-ntasks // self.ntasks_per_node) if ntasks and self.ntasks_per_node else 1)
-        slurm = {
-            "JOB_ID": batch,
-            "JOBID": batch,
-            "JOB_NAME": self.job_name,
-            "SUBMIT_DIR": folder,
-            "NTASKS": ntasks,
-            "NPROCS": ntasks,
-            "JOB_NUM_NODES": nodes,
-            "NNODES": nodes,
-            "NTASKS_PER_NODE": self.ntasks_per_node,
-            "CPUS_PER_TASK": self.cpus_per_task,
-        }
-        assigned = dict(word.split("=", 1) for word in exported if "=" in word)
-        return kept | assigned | {f"SLURM_{name}": str(value) for name, value in slurm.items() if value}
-
-    def file_name(self, pattern: str, batch: str, index: int, job: str) -> str:
-        """`job` is the task's own number. As under Slurm, `%3a` pads the index with zeros."""
-        fields = {"%": "%", "j": job, "J": job, "A": batch, "x": self.job_name or "", "u": getpass.getuser()}
-        fields |= {"N": "batch", "s": "batch", "n": "0", "t": "0", "a": str(index)}
-
-        def fill(found: re.Match[str]) -> str:
-            value = fields.get(found[2], found[0])
-            return value.zfill(min(int(found[1] or 0), 10)) if value.isdecimal() else value
-
-        return re.sub(r"%([0-9]{0,9})(.)", fill, pattern)
+    unused_values: dict[str, str] = field(default_factory=dict)  # by long name, since Slurm tells a script of some
 
 
-class _Parser(argparse.ArgumentParser):
-    def error(self, message: str) -> NoReturn:
-        raise ValueError(message)
+class _Followed(NamedTuple):
+    field: str  # of `Directives`
+    read: Callable[[str], object] = str
 
 
-def read_directives(script: str, text: str) -> Directives:
+_FOLLOWED = {
+    "ntasks": _Followed("ntasks", values.count),
+    "nodes": _Followed("nodes", values.least_nodes),
+    "ntasks-per-node": _Followed("ntasks_per_node", values.count),
+    "tasks-per-node": _Followed("ntasks_per_node", values.count),
+    "cpus-per-task": _Followed("cpus_per_task", values.count),
+    "job-name": _Followed("job_name"),
+    "output": _Followed("output"),
+    "error": _Followed("error"),
+    "input": _Followed("input"),
+    "open-mode": _Followed("open_mode", values.open_mode),
+    "chdir": _Followed("chdir"),
+    "workdir": _Followed("chdir"),
+    "time": _Followed("time_s", values.seconds),
+    "export": _Followed("export", values.Export),
+    "array": _Followed("array", values.Array.parse),
+    "dependency": _Followed("dependency", dependencies),
+}
+# Ignoring these would run the script at another time, another number of times, or with other programs or variables.
+_REFUSED = {
+    "begin": "the script starts at once",
+    "hold": "the script starts at once",
+    "test-only": "the script would really run",
+    "wrap": "put the command in the script",
+    "container": "the script runs on this host",
+    "export-file": "use --export, or read the file in the script",
+}
+_UNUSED_WITH_A_VALUE = """account acctg-freq batch bb bbf cluster-constraint clusters comment constraint core-spec
+    cores-per-socket cpu-freq cpus-per-gpu deadline delay-boot distribution exclude extra-node-info gid gpu-bind
+    gpu-freq gpus gpus-per-node gpus-per-socket gpus-per-task gres gres-flags hint kill-on-invalid-dep licenses
+    mail-type mail-user mcs-label mem mem-bind mem-per-cpu mem-per-gpu mincpus network nodefile nodelist
+    ntasks-per-core ntasks-per-gpu ntasks-per-socket partition power prefer priority profile qos reservation signal
+    sockets-per-node switches thread-spec threads-per-core time-min tmp uid wait-all-nodes wckey"""
+# Any value of these follows an equals sign.
+_WITHOUT_A_VALUE = """contiguous exclusive get-user-env hold ignore-pbs nice no-kill no-requeue overcommit oversubscribe
+    parsable propagate quiet reboot requeue spread-job test-only use-min-nodes verbose wait"""
+_KNOWN = {*_FOLLOWED, *_REFUSED, *_UNUSED_WITH_A_VALUE.split(), *_WITHOUT_A_VALUE.split()}
+_LETTERS = """A:account a:array b:begin B:extra-node-info c:cpus-per-task C:constraint d:dependency D:chdir e:error
+    F:nodefile G:gpus H:hold i:input J:job-name k:no-kill L:licenses m:distribution M:clusters n:ntasks N:nodes o:output
+    O:overcommit p:partition q:qos Q:quiet s:oversubscribe S:core-spec t:time v:verbose w:nodelist W:wait x:exclude"""
+_BY_LETTER = dict(pair.split(":") for pair in _LETTERS.split())
+_BY_VARIABLE = {
+    "SBATCH_ARRAY_INX": "array",
+    "SBATCH_CONTAINER": "container",
+    "SBATCH_ERROR": "error",
+    "SBATCH_EXPORT": "export",
+    "SBATCH_INPUT": "input",
+    "SBATCH_JOB_NAME": "job-name",
+    "SBATCH_OPEN_MODE": "open-mode",
+    "SBATCH_OUTPUT": "output",
+    "SBATCH_TIMELIMIT": "time",
+}
+_OF_ANOTHER_SCHEDULER = re.compile(r"#(PBS|BSUB|SLURM)\s*-")  # Slurm follows many of these
+
+
+class _Word(NamedTuple):
+    text: str
+    line: int
+
+
+def read_directives(script: str, text: str, environment: Mapping[str, str]) -> Directives:
     """As under `sbatch`, only the lines before the script's first command count."""
-    directives, parser, has_begun = Directives(), _parser(), False
-    for number, line in enumerate(text.split("\n"), 1):
-        has_begun |= bool(line.strip()) and not line.lstrip().startswith("#")
-        if not re.match(r"#SBATCH\s", line):
-            continue
+    directives, lines = Directives(), text.split("\n")
+    header = next(
+        (at for at, line in enumerate(lines) if line.strip() and not line.lstrip().startswith("#")), len(lines)
+    )
+    words, number = deque[_Word](), 0
+    try:
+        for number, line in enumerate(lines[:header], 1):
+            if line.startswith("#SBATCH"):
+                words += (_Word(word, number) for word in _split(line.removeprefix("#SBATCH")))
+            elif _OF_ANOTHER_SCHEDULER.match(line):
+                directives.unused.append(line.strip())
+        while words:
+            number = words[0].line
+            _take_option(directives, words)
+    except ValueError as error:
+        raise ConfigError(
+            f"{script}, line {number}: cannot follow `{lines[number - 1].strip():.200}`: {error}"
+        ) from None
+    directives.unused += (f"{late} (it follows the first command)" for late in _requests_in(lines[header:]))
+    for variable in sorted(name for name in environment if name.startswith("SBATCH_") and environment[name]):
         try:
-            words = shlex.split(line.removeprefix("#SBATCH"), comments=True)
-            if has_begun:
-                directives.unused.append(f"{shlex.join(words)} (it follows the first command)")
-            elif words[:1] in (["hetjob"], ["packjob"]):
-                raise ValueError("a job has one program, and ranks of one size")
-            elif others := parser.parse_known_args(words, directives)[1]:
-                directives.unused.append(shlex.join(others))
+            _apply(directives, _BY_VARIABLE.get(variable, variable), environment[variable], f"${variable}")
         except ValueError as error:
-            raise ConfigError(f"{script}, line {number}: cannot follow `{line.strip():.200}`: {error}") from None
+            raise ConfigError(f"cannot follow ${variable}: {error}") from None
     return directives
 
 
-def _parser() -> _Parser:
-    parser = _Parser(add_help=False)
-    parser.add_argument("-n", "--ntasks", type=count)
-    parser.add_argument("-N", "--nodes", type=least_nodes)
-    parser.add_argument("--ntasks-per-node", "--tasks-per-node", type=count)
-    parser.add_argument("-c", "--cpus-per-task", type=count)
-    parser.add_argument("-J", "--job-name")
-    parser.add_argument("-o", "--output")
-    parser.add_argument("-e", "--error")
-    parser.add_argument("-i", "--input")
-    parser.add_argument("--open-mode", choices=["append", "truncate"])
-    parser.add_argument("-D", "--chdir", "--workdir")
-    parser.add_argument("-t", "--time", dest="time_s", type=seconds)
-    parser.add_argument("--export")
-    parser.add_argument("-a", "--array", type=_with_reason(Array.parse))
-    parser.add_argument("-d", "--dependency", type=_with_reason(dependencies))
-    for names, advice in _REFUSED.items():
-
-        def refuse(value: str, advice: str = advice) -> NoReturn:
-            raise argparse.ArgumentTypeError(advice)
-
-        parser.add_argument(*names, type=refuse)
-    return parser
+def _split(line: str) -> list[str]:
+    """Slurm splits as a shell does, but a backslash escapes the next character even within quotes."""
+    words, quote, characters = [""], None, iter(line)
+    for character in characters:
+        if character == "\\":
+            words[-1] += next(characters, "")
+        elif character == quote or (not quote and character in "\"'"):
+            quote = None if quote else character
+        elif quote or not (character.isspace() or character == "#"):
+            words[-1] += character
+        elif character == "#":
+            break
+        else:
+            words.append("")
+    if quote:
+        raise ValueError(f"its {quote} is not closed")
+    return list(filter(None, words))
 
 
-def _with_reason(read: Callable[[str], object]) -> Callable[[str], object]:
-    """`argparse` drops the text of a ValueError."""
-
-    def explaining(text: str) -> object:
-        try:
-            return read(text)
-        except ValueError as error:
-            raise argparse.ArgumentTypeError(error) from None
-
-    return explaining
+def _requests_in(lines: list[str]) -> Iterator[str]:
+    return (line.removeprefix("#SBATCH").strip() for line in lines if line.startswith("#SBATCH"))
 
 
-def count(text: str) -> int:
-    if not re.fullmatch(r"0*[1-9][0-9]{0,8}", text):
-        raise ValueError(f"{text!r:.50} is not a whole number from 1 up")
-    return int(text)
+def _take_option(directives: Directives, words: deque[_Word]) -> None:
+    """Takes the first word, and the next if that is its value. Slurm reads all the lines as one, with `getopt`."""
+    word = words.popleft()
+    if word.text in ("hetjob", "packjob"):
+        raise ValueError("a job has one program, and ranks of one size")
+    value: str | None = None
+    if word.text.startswith("--"):
+        spelt, has_value, attached = word.text[2:].partition("=")
+        name, value = _long_name(spelt), attached if has_value else None
+    elif word.text.startswith("-"):
+        name, value = _BY_LETTER.get(word.text[1:2], ""), word.text[2:] or None
+        if value and name in _WITHOUT_A_VALUE.split() and name != "no-kill":  # further letters, as in -On4
+            words.appendleft(_Word(f"-{value}", word.line))
+            word, value = _Word(word.text[:2], word.line), None
+    else:
+        name = ""
+    written = [word.text]
+    if value is None and name in _KNOWN and name not in _WITHOUT_A_VALUE.split():
+        if not words:
+            raise ValueError(f"{word.text} lacks its value")
+        written.append(value := words.popleft().text)
+    _apply(directives, name, value or "", shlex.join(written))
 
 
-def least_nodes(text: str) -> int:
-    """Slurm takes a range, such as 2-4."""
-    return count(text.partition("-")[0])
+def _long_name(spelt: str) -> str:
+    """A name may be cut short. One that is not known may be a site's own, or a newer Slurm's."""
+    meant = [spelt] if spelt in _KNOWN else sorted(name for name in _KNOWN if name.startswith(spelt))
+    if len(meant) > 1:
+        raise ValueError(f"--{spelt} could mean --{meant[0]} or --{meant[1]}")
+    return meant[0] if meant else spelt
 
 
-def seconds(text: str) -> float:
-    """Slurm's forms are M, M:S, H:M:S, D-H, D-H:M and D-H:M:S."""
-    if text.upper() in ("UNLIMITED", "INFINITE"):
-        return 0.0
-    if not (found := re.fullmatch(r"(?:([0-9]{1,9})-)?([0-9]{1,9}(?::[0-9]{1,9}){0,2})", text)):
-        raise ValueError(f"{text!r:.50} is not a time such as 90, 1:30:00 or 2-12")
-    parts = list(map(int, found[2].split(":")))
-    units = (3600, 60, 1) if found[1] or len(parts) == 3 else (60, 1)
-    return int(found[1] or 0) * 86400.0 + sum(part * unit for part, unit in zip(parts, units, strict=False))
+def _apply(directives: Directives, name: str, value: str, written: str) -> None:
+    if name in _REFUSED:
+        raise ValueError(_REFUSED[name])
+    if followed := _FOLLOWED.get(name):
+        setattr(directives, followed.field, followed.read(value))
+    else:
+        directives.unused.append(written)
+        directives.unused_values[name] = value

@@ -37,6 +37,8 @@ class Ending(NamedTuple):
 
 def dependencies(text: str) -> list[Dependency]:
     """Reads Slurm's `afterok:1:2,afterany:3`. Raises ValueError."""
+    if not text.strip():  # as a template leaves it for the first of a chain
+        return []
     found = []
     for kind, *batches in (part.strip().split(":") for part in text.split(",")):
         if kind not in KINDS or not batches or not all(re.fullmatch("[0-9]{1,10}", batch) for batch in batches):

@@ -1,12 +1,13 @@
 """The flags of `mpirun`, `mpiexec` and `srun`. Each is followed, refused by name, or ignored as mere placement."""
 
 import enum
+import math
 import os
 import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from ebbtide.cli.batch.directives import count, least_nodes, seconds
+from ebbtide.cli.batch.values import Export, count, least_nodes, seconds
 
 
 class Meaning(enum.Enum):
@@ -20,6 +21,9 @@ class Meaning(enum.Enum):
     VARIABLE = enum.auto()  # NAME or NAME=VALUE
     VARIABLE_AND_VALUE = enum.auto()  # NAME VALUE or NAME=VALUE
     EXPORT = enum.auto()  # Slurm's list of variables
+    INPUT = enum.auto()  # which of `srun`'s tasks read standard input
+    KILL_ON_BAD_EXIT = enum.auto()  # any value is attached
+    WAIT = enum.auto()  # for the other tasks, after the first has ended
     MCA = enum.auto()  # an Open MPI parameter and its value
     VERSION = enum.auto()  # or help, for which the launcher likewise only says what it is
     HOSTS = enum.auto()  # is ignored, but would give the number of ranks if nothing else does
@@ -70,15 +74,17 @@ SRUN = _table(
         Meaning.TIME: "-t --time",
         Meaning.FOLDER: "-D --chdir",
         Meaning.EXPORT: "--export",
+        Meaning.INPUT: "-i --input",
+        Meaning.KILL_ON_BAD_EXIT: "-K --kill-on-bad-exit",
+        Meaning.WAIT: "-W --wait",
         Meaning.VERSION: "-V --version -h --help",
         Meaning.HOSTS: "-w --nodelist -F --nodefile --ntasks-per-socket --ntasks-per-core",
         Meaning.IGNORED_WITH_VALUE: "--mpi --cpu-bind --cpu_bind --mem-bind --mem_bind -m --distribution --hint "
         "--threads-per-core --mem --mem-per-cpu -p --partition -A --account -q --qos -C --constraint -x --exclude "
-        "-r --relative -W --wait --cpu-freq --network",
-        Meaning.IGNORED: "--exclusive --exact --overlap -O --overcommit -s --oversubscribe -K --kill-on-bad-exit "
+        "-r --relative --cpu-freq --network",
+        Meaning.IGNORED: "--exclusive --exact --overlap -O --overcommit -s --oversubscribe "
         "-u --unbuffered --propagate -v --verbose -Q --quiet",
         _OUTPUT: "-l --label -o --output -e --error --pty",
-        _INPUT: "-i --input",
         _ONE_PROGRAM: "--multi-prog --het-group",
     }
 )
@@ -101,6 +107,10 @@ class Launch:
     folder: str = "."
     variables: dict[str, str] = field(default_factory=dict)
     wants_version: bool = False
+    # Only `srun` has these.
+    export: Export | None = None
+    readers: str = "all"  # of standard input: "all", "0" or "none"
+    kills_on_bad_exit: bool | None = None
 
 
 def parse(launcher: str, arguments: Sequence[str]) -> Launch:
@@ -118,6 +128,8 @@ def parse(launcher: str, arguments: Sequence[str]) -> Launch:
         if meaning is Meaning.IGNORED:
             if launcher == "srun" and len(flag) == 2 and attached and not attached.isdecimal():
                 words.insert(0, f"-{attached}")  # further letters, as in -ul
+        elif meaning is Meaning.KILL_ON_BAD_EXIT:
+            launch.kills_on_bad_exit = is_on(attached)
         elif meaning is Meaning.VERSION:
             launch.wants_version = True
         else:
@@ -153,10 +165,13 @@ def _follow(launch: Launch, flag: str, meaning: Meaning, value: str, words: list
         case Meaning.VARIABLE | Meaning.VARIABLE_AND_VALUE:
             launch.variables |= _variables([value])
         case Meaning.EXPORT:
-            kind, *others = value.split(",")
-            if kind.upper() != "ALL":
-                raise ValueError(f"its list must begin with ALL, since {_ALL_VARIABLES}")
-            launch.variables |= _variables(others)
+            launch.export = Export(value)
+        case Meaning.INPUT:
+            launch.readers = value.lower()
+            if launch.readers not in ("all", "0", "none"):
+                raise ValueError("it may be all, 0 or none; give a file with `<`")
+        case Meaning.WAIT if value.strip("0"):
+            raise ValueError("it may only be 0, since tasks that share a core or are moved end at other times")
         case Meaning.MCA:
             setting = words.pop(0)
             launch.variables |= {} if _UNUSED_MCA.fullmatch(value) else {f"OMPI_MCA_{value}": setting}
@@ -164,6 +179,11 @@ def _follow(launch: Launch, flag: str, meaning: Meaning, value: str, words: list
             launch.counted_by = flag
         case Meaning.IGNORED_WITH_VALUE if flag.lstrip("-") == "map-by" and re.search("ppr:|pe=", value.lower()):
             launch.counted_by = flag
+
+
+def is_on(text: str) -> bool:
+    """Reads the value of `--kill-on-bad-exit`. Slurm takes none for yes, and otherwise only a number other than 0."""
+    return not text or bool(re.match(r"0*[1-9]", text))
 
 
 def _variables(words: Sequence[str]) -> dict[str, str]:
@@ -185,6 +205,16 @@ def count_ranks(launcher: str, launch: Launch, environment: Mapping[str, str]) -
         return nodes * launch.ranks_per_node
     if allocated and nodes == allocated_nodes and not launch.ranks_per_node:
         return allocated
-    if launcher == "srun" and not allocated:
+    is_counted_by_parts = any(f"SLURM_NTASKS_PER_{part}" in environment for part in ("SOCKET", "CORE", "GPU"))
+    if launcher == "srun" and not allocated and not is_counted_by_parts:
         return nodes
     raise ValueError("give the number of ranks with -n" + ("" if allocated else ", or with `#SBATCH --ntasks`"))
+
+
+def count_nodes(launch: Launch, ranks: int, environment: Mapping[str, str]) -> int:
+    """The nodes over which `srun` would spread its tasks."""
+    if launch.nodes:
+        return launch.nodes
+    if launch.ranks_per_node:
+        return math.ceil(ranks / launch.ranks_per_node)
+    return count(environment.get("SLURM_JOB_NUM_NODES") or "1")

@@ -15,7 +15,7 @@ import struct
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from functools import partial
 from typing import NamedTuple
 
@@ -28,7 +28,9 @@ class Settings:
 
     time_s: float = 0.0
     workers: int | None = None
+    unchosen_name: str = ""  # the batch's name if its user gave none. Its jobs are then named for their programs
     script: str = ""  # what the script's `$0` names
+    step: int = 0  # how many times it has called `srun` before
 
 
 class Admission(NamedTuple):
@@ -75,9 +77,9 @@ class Link:
     def announce_front(self, submission_id: str) -> None:
         self._send(kind="front", submission_id=submission_id)
 
-    def ask_to_submit(self, job: Job, pipes: Sequence[str]) -> Admission | None:
+    def ask_to_submit(self, job: Job, pipes: Sequence[str], is_step: bool) -> Admission | None:
         """`pipes` are those through which the job's output will go. Returns None if the batch is being stopped."""
-        self._send(kind="submit", job=job, pipes=pipes)
+        self._send(kind="submit", job=job, pipes=pipes, is_step=is_step)
         answer, files, _, _ = socket.recv_fds(self.socket, _MOST_BYTES, 1)
         if not answer:
             return None
@@ -133,12 +135,16 @@ class Gate:
         match message:
             case {"kind": "front", "submission_id": submission_id}:
                 self.fronts[link] = Front(_peer(link).pid, submission_id)
-            case {"kind": "submit", "job": [cluster, submission_id], "pipes": pipes} if self.is_open:
+            case {"kind": "submit", "job": [cluster, submission_id], "pipes": pipes, "is_step": is_step} if (
+                self.is_open
+            ):
                 self.runners.add(link)
                 self.jobs[submission_id] = Job(cluster, submission_id)
                 self.pipes.update(pipes)
                 with suppress(ConnectionError):
                     socket.send_fds(link, [json.dumps(asdict(self._settings)).encode()], [sys.stderr.fileno()])
+                if is_step:
+                    self._settings = replace(self._settings, step=self._settings.step + 1)
             case {"kind": "return", "failure": failure} if failure or not self.is_open:
                 self.close(failure)
             case {"kind": "return"}:

@@ -1,15 +1,21 @@
 """One run of a batch's script, and the files that are its standard streams. None is opened until the task starts."""
 
+import getpass
 import os
+import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from ebbtide.base.tomlfile import ConfigError
+from ebbtide.cli.batch import variables
 from ebbtide.cli.batch.directives import Directives
+
+_NO_INDEX = 4294967294  # which Slurm gives to a batch that is no array
 
 
 class Streams(NamedTuple):
@@ -68,20 +74,33 @@ def tasks_of(directives: Directives, number: str) -> list[Task]:
     array, folder, tasks = directives.array, Path(directives.chdir).absolute(), []
     usual = "slurm-%A_%a.out" if array else "slurm-%j.out"
     output = directives.output or usual
-    for job, index in enumerate(array.indices if array else [0], int(number) + 1 if array else int(number)):
-        source, printed, errors, usual_name = (
-            directives.file_name(pattern, number, index, str(job))
-            for pattern in (directives.input, output, directives.error or output, usual)
-        )
+    fields = {"%": "%", "A": number, "x": directives.job_name or "", "u": getpass.getuser()}
+    fields |= {"N": variables.host_name(), "s": "batch", "n": "0", "t": "0"}
+    for job, index in enumerate(array.indices, int(number) + 1) if array else [(int(number), _NO_INDEX)]:
+        name = partial(_file_name, fields | {"j": str(job), "J": str(job), "a": str(index)})
         task = Task(
             job=str(job),
-            variables=array.variables(number, index, str(job)) if array else {},
+            variables=variables.of_an_array_task(array, number, index, str(job)) if array else {},
             folder=folder,
-            input=folder / source,
-            output=folder / printed,
-            errors=folder / errors,
+            input=folder / name(directives.input),
+            output=folder / name(output),
+            errors=folder / name(directives.error or output),
             truncates=directives.open_mode == "truncate",
-            last_resort=Path(usual_name).absolute(),
+            last_resort=Path(name(usual)).absolute(),
         )
         tasks.append(task)
     return tasks
+
+
+def _file_name(fields: Mapping[str, str], pattern: str) -> str:
+    """As under Slurm, `%3a` pads the index with zeros, and a backslash anywhere makes the whole pattern plain text."""
+    if pattern.lower() == "none":
+        return os.devnull
+    if "\\" in pattern:
+        return pattern.replace("\\", "")
+
+    def fill(found: re.Match[str]) -> str:
+        value = fields.get(found[2], found[0])
+        return value.zfill(min(int(found[1] or 0), 10)) if value.isdecimal() else value
+
+    return re.sub(r"%([0-9]{0,9})(.)", fill, pattern)

@@ -1,7 +1,7 @@
 """Leads the names `mpirun`, `mpiexec` and `srun` to `launcher.py`.
 
-A workflow has only the wrappers on its PATH. A batch script may put an MPI in front of them, so it also gets the
-library of `fabric/c/launchers.c`, which decides as a command starts. Static programs load no library, and use PATH.
+A script may put an MPI in front of the wrappers on its PATH, so it also gets the library of `fabric/c/launchers.c`,
+which decides as a command starts.
 """
 
 import os
@@ -13,7 +13,9 @@ from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 
+from ebbtide.base.batch_variables import BATCH_VARIABLE, PYTHON_VARIABLE
 from ebbtide.base.folders import remove_tree
+from ebbtide.base.tomlfile import ConfigError
 from ebbtide.client.state import state_folder
 from ebbtide.fabric import library
 from ebbtide.job.loading.whole_folder import HELD_PREFIX
@@ -63,12 +65,35 @@ def leading_to_launchers(environment: Mapping[str, str]) -> Iterator[dict[str, s
         yield {
             "PATH": f"{folder}{os.pathsep}{environment.get('PATH', os.defpath)}",
             "LD_PRELOAD": ":".join(filter(None, [library.without_launchers(environment), preloaded])),
-            "EBBTIDE_BATCH_PYTHON": sys.executable,
-            "EBBTIDE_BATCH_LOADER": f"LD_LIBRARY_PATH={os.environ.get('LD_LIBRARY_PATH', '')}",  # for that Python
+            **_for_the_library(),
         }
     finally:
         os.close(libraries)
         remove_tree(folder)
+
+
+def for_a_workflow(folder: Path) -> str:
+    """Writes the wrappers, and returns the shell's command that does what `leading_to_launchers` does for a batch."""
+    write_wrappers(folder)
+    preloaded = library.library_folder() / library.LAUNCHERS
+    if re.search("[ :]", str(preloaded)):
+        (link := folder / library.LAUNCHERS).unlink(missing_ok=True)
+        link.symlink_to(preloaded)
+        if re.search("[ :]", str(preloaded := link)):
+            raise ConfigError("give a folder whose path has no space or colon, since that of Ebbtide's own has one")
+    assignments = [
+        f'PATH={shlex.quote(str(folder))}:"$PATH"',
+        f'LD_PRELOAD="${{LD_PRELOAD:+$LD_PRELOAD:}}"{shlex.quote(str(preloaded))}',
+        f'{BATCH_VARIABLE}="${{{BATCH_VARIABLE}-}}"',
+        *(f"{name}={shlex.quote(value)}" for name, value in _for_the_library().items()),
+    ]
+    return f"export {' '.join(assignments)}"
+
+
+def _for_the_library() -> dict[str, str]:
+    """The Python that runs a launcher, and the search path with which it is known to start."""
+    loader = f"LD_LIBRARY_PATH={os.environ.get('LD_LIBRARY_PATH', '')}"
+    return {PYTHON_VARIABLE: sys.executable, "EBBTIDE_BATCH_LOADER": loader}
 
 
 def _folder_for_programs() -> Path:

@@ -1,5 +1,6 @@
-/* `ebbtide batch` preloads this library into its script. A command that is started by the bare name mpirun, mpiexec or
- * srun then becomes `cli/batch/launcher.py`, whatever PATH has come to hold. It is no part of the message library.
+/* `ebbtide batch` preloads this library into its script, and `ebbtide launchers` into a workflow. A command that is
+ * started by the bare name mpirun, mpiexec or srun then becomes `cli/batch/launcher.py`, whatever PATH has come to
+ * hold. It is no part of the message library.
  *
  * These functions may run after vfork, so only the constructor allocates. `cli/batch/wrappers.py` sets the variables.
  */
@@ -23,9 +24,9 @@ typedef char *const *words;
 struct spawn { pid_t *pid; const posix_spawn_file_actions_t *actions; const posix_spawnattr_t *attributes; };
 
 static const char *const LAUNCHERS[] = {"mpirun", "mpiexec", "srun", NULL};
-/* What these start is no part of the script: a cluster, a container, or a job of a real Slurm. */
-static const char *const LEAVING[] = {"ebbtide", "apptainer", "singularity", "ch-run", "enroot", "shifter", "bwrap",
-                                      "chroot", "sbatch", "salloc", NULL};
+/* What these start is no part of the script: a container, or a job of a real Slurm. */
+static const char *const LEAVING[] = {"apptainer", "singularity", "ch-run", "enroot", "shifter", "bwrap", "chroot",
+                                      "sbatch", "salloc", NULL};
 enum { BATCH, PYTHON, LOADER, VARIABLES };
 static const char *const NAMES[VARIABLES] = {"EBBTIDE_BATCH", "EBBTIDE_BATCH_PYTHON", "EBBTIDE_BATCH_LOADER"};
 
@@ -59,11 +60,17 @@ static size_t count(words list) {
     return length;
 }
 
+/* Ebbtide's own commands empty this variable, since a cluster or a rank that they start is no part of the script. */
+static bool is_on(void) {
+    begin();
+    const char *python = getenv(NAMES[PYTHON]);
+    return self && (!python || *python);
+}
+
 /* As on a host of Slurm, each launcher seems to be in /usr/bin, so that a shell finds it after PATH has been reset. */
 static const char *looked_at(const char *path) {
-    begin();
     char unused;
-    if (!self || !path || !begins(path, "/usr/bin/") || !is_among(path + strlen("/usr/bin/"), LAUNCHERS)) return path;
+    if (!is_on() || !path || !begins(path, "/usr/bin/") || !is_among(path + strlen("/usr/bin/"), LAUNCHERS)) return path;
     return readlink(path, &unused, 1) < 0 && errno == ENOENT ? value_of(entries[PYTHON]) : path;
 }
 
@@ -113,7 +120,7 @@ static int start_launcher(const char *name, words argv, words envp, const struct
 /* Neither `env -i` nor a new LD_PRELOAD takes a command out of its batch. */
 static int start(const char *path, bool searches, words argv, words envp, const struct spawn *spawn) {
     bool is_shown = looked_at(path) != path;
-    if (!self || !count(argv)) return really_start(path, searches, argv, envp, spawn);
+    if (!is_on() || !count(argv)) return really_start(path, searches, argv, envp, spawn);
     const char *launcher = is_shown ? basename(path) : is_among(argv[0], LAUNCHERS) ? argv[0] : NULL;
     const char *given = "";
     char *variables[count(envp) + VARIABLES + 2], **variable = variables;
@@ -129,6 +136,11 @@ static int start(const char *path, bool searches, words argv, words envp, const 
     if (launcher) return start_launcher(launcher, argv, variables, spawn);
     remark_if_real(path, searches);
     return really_start(path, searches, argv, variables, spawn);
+}
+
+/* A static program loads no library, so the real launcher that it has started gives way here instead. */
+__attribute__((constructor)) static void give_way(int length, words argv) {
+    if (length && is_on() && is_among(argv[0], LAUNCHERS)) start(argv[0], true, argv, environ, NULL);
 }
 
 EXPORT int execve(const char *path, words argv, words envp) { return start(path, false, argv, envp, NULL); }

@@ -38,11 +38,16 @@ class Located:
         return any(map(path.is_relative_to, self.roots))
 
     def activating(self, variables: Mapping[str, str]) -> dict[str, str]:
-        """The `PATH` that activating it would give, unless that has been done."""
-        search_path = variables.get("PATH", os.defpath)
-        if not self.roots or (folder := self.roots[0] / "bin") in map(Path.resolve, map(Path, search_path.split(":"))):
+        """The variables that activating it would change. Its `bin` comes first, even if it is on PATH already."""
+        if not self.roots:
             return {}
-        return {"PATH": f"{folder}:{search_path}"}
+        root, search_path, changed = self.roots[0], variables.get("PATH", os.defpath), {}
+        if Path(search_path.split(":")[0]).resolve() != root / "bin":
+            changed["PATH"] = f"{root / 'bin'}:{search_path}"
+        prefix = "VIRTUAL_ENV" if (root / "pyvenv.cfg").exists() else "CONDA_PREFIX"
+        if not variables.get(prefix) or Path(variables[prefix]).resolve() != root:
+            changed[prefix] = str(root)
+        return changed
 
 
 NO_ENVIRONMENT = Located()

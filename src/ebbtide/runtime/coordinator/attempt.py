@@ -49,7 +49,7 @@ class Attempt:
         self.edits = Edits(order.term, self.is_program, self.out)
         self.holds = Holds(self.out, self.edits)
         self.fences = Fences(spec.blocks)
-        self.program = ProgramRun()
+        self.program = ProgramRun(is_step=bool(spec.program and spec.program.step))
         self.meter = Meter(spec, speed)
         self._speed, self._slack = speed, CountedSlack()
         self.limit = Limit()
