@@ -207,8 +207,7 @@ def rewrite_paths(
     view, first, changes = tree.view, paths[0], {}
     for path in paths:
         if path.argument in names:
-            ending = "/." if path.text.endswith("/.") else "/" if path.text.endswith("/") else ""
-            changes[path.argument] = os.fsencode(names[path.argument] + ending)[:PAGE_BYTES] + b"\0"
+            changes[path.argument] = os.fsencode(names[path.argument] + _ending(name, path.text))[:PAGE_BYTES] + b"\0"
     if not changes:
         return
     if name in ("bind", "connect"):
@@ -219,6 +218,14 @@ def rewrite_paths(
     if name.startswith("execve"):
         changes[first.argument] = before_exec(task, first.text, changes[first.argument][:-1]) + b"\0"
     tree.replace_arguments(task, registers, changes)
+
+
+def _ending(name: str, text: str) -> str:
+    """What a rewritten path keeps of the given one's end. A slash asks for a folder, and a dot cannot be removed."""
+    last = text.rstrip("/").rpartition("/")[2]
+    if last == "." or (last == ".." and name.startswith("rename")):
+        return "/."
+    return "/" if text.endswith("/") else ""
 
 
 def _deadline(task: Task, name: str, arguments: tuple[int, ...]) -> tuple[int, int] | None:
