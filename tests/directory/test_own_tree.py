@@ -6,10 +6,11 @@ import time
 from pathlib import Path
 
 import pytest
+from msgspec import structs
 
 from ebbtide.directory.errors import DirectoryError, DiskFull, Fenced, Unmounted
 from ebbtide.directory.shared_folder import SharedFolder
-from ebbtide.snapshot.file_events import END, AtHome, Remove, Rename, Write
+from ebbtide.snapshot.file_events import END, AtHome, Remove, Rename, SetAttributes, Write
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from tests.directory.rig import Job
 
@@ -166,6 +167,31 @@ def test_a_write_that_a_quota_refuses_is_noticed_though_the_disk_has_room(tmp_pa
     after = calls.files.before(AtHome(str(tmp_path)) if is_at_home else Write(log := f"{calls.cwd}/log", log, 0, 1))
     with pytest.raises(DiskFull):
         after and after(-errno.EDQUOT)
+
+
+@pytest.mark.parametrize("is_at_home", [False, True])
+def test_so_is_one_that_finds_the_disk_full_for_an_instant_unless_it_only_asks_for_room(
+    tmp_path, monkeypatch, is_at_home
+):
+    monkeypatch.setattr("ebbtide.directory.room.Room.is_tight", lambda *_: False)
+    calls = Job(tmp_path, shipped={"log": b""}).ranks[0]
+    event = AtHome(str(tmp_path)) if is_at_home else Write(log := f"{calls.cwd}/log", log, 0, 1)
+    calls.files.before(structs.replace(event, reserves=True))(-errno.ENOSPC)
+    with pytest.raises(DiskFull):
+        calls.files.before(event)(-errno.ENOSPC)
+
+
+def test_a_mode_that_is_set_through_a_removed_name_is_saved_under_the_other(tmp_path):
+    job = Job(tmp_path)
+    calls = job.ranks[0]
+    calls.write("draft", b"1"), calls.link("draft", "final")
+    with open(draft := f"{calls.cwd}/draft") as file:
+        calls.remove("draft")
+        job.save()
+        calls._call(SetAttributes(draft, f"/proc/self/fd/{file.fileno()}"), lambda: os.fchmod(file.fileno(), 0o700))
+    job.save()
+    (tree,) = job.kept[-1].trees
+    assert [entry.mode & 0o777 for entry in tree.entries(job.store.chunks) if entry.path.endswith(b"final")] == [0o700]
 
 
 @pytest.mark.parametrize("then", ["nothing", "makes it again", "renames it again", "works beside it"])

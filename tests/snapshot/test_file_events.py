@@ -60,12 +60,13 @@ CALLS = {
     '"pwrite64", f, data, 5, 20': "Write f 20 25",
     '"pwritev", f, two, 2, 20': "Write f 20 25",
     '"pwritev2", f, two, 2, -1': "Write f 10 15",
+    '"pwritev2", log, two, 2, 20, 0, 0x20': "Write f 20 25",
     '"sendfile", f, source, 0, 4': "Write f 10 14",
     '"splice", out, 0, f, 0, 3': "Write f 10 13",
     '"copy_file_range", source, 0, f, struct.pack("q", 30), 4': "Write f 30 34",
     '"ftruncate", f, 40': "Write f 40 END",
     '"truncate", b"l", 30': "Write f 30 END",
-    '"fallocate", f, 0, 5, 60': "Write f 30 END",
+    '"fallocate", f, 0, 5, 60': "Write f 30 END reserves",
     '"fallocate", f, 3, 5, 6': "Write f 5 END",
     '"ioctl", f, 0x40049409, -1': "Write f 0 END",
     '"mmap", 0, 4096, 1, mmap.MAP_SHARED, f': "Write f 0 END",
@@ -149,6 +150,59 @@ async def test_a_shared_map_is_told_at_each_thaw_and_open_files_at_a_restore(mod
         "Write f 50 51 unlinked",
     ]
     assert set(recorder.lines[1:-3]) == {"Reopen f", "Reopen d"}
+
+
+THROUGH_A_DESCRIPTOR = {
+    '"open", b"/dev/fd/%d" % f, O_WRONLY | O_TRUNC': "Write g 0 END",
+    '"truncate", b"/proc/thread-self/fd/%d" % f, 3': "Write g 3 END",
+    '"chmod", b"/proc/self/fd/%d" % f, 0o600': "SetAttributes g",
+    '"utimensat", f': "SetAttributes g",
+}
+
+
+async def test_a_file_that_has_lost_its_first_name_is_told_of_when_it_is_changed_through_a_descriptor(mode):
+    calls = {'"link", b"f", b"g"': "Create g f", '"unlink", b"f"': "Remove f", **THROUGH_A_DESCRIPTOR}
+    assert await told(mode, calls) == calls
+
+
+async def test_so_is_one_that_has_no_name_which_the_rank_knows(mode):
+    events = ["Write f 0 END unlinked", "Write f 3 END unlinked", *["SetAttributes f"] * 3]
+    calls = dict(zip([*THROUGH_A_DESCRIPTOR, '"fchmod", f, 0o600'], events, strict=True))
+    assert await told(mode, calls := {'"unlink", b"f"': "Remove f"} | calls) == calls
+
+
+async def test_a_moved_map_of_a_nameless_file_is_told_once_that_has_a_name(mode):
+    script = f"""
+import mmap, os, time
+os.ftruncate(f := os.open(".", os.O_TMPFILE | os.O_RDWR), 9)
+kept = mmap.mmap(f, 9){UNTIL_THE_GATE_OPENS}
+os.link(f"/proc/self/fd/{{f}}", "field", src_dir_fd=f, follow_symlinks=True)
+print("named", flush=True), time.sleep(600)
+"""
+    async with Run(sys.executable, "-Ic", script, mode=mode, watcher=(recorder := Recorder())) as run:
+        await run.until_printed()
+        await run.move()
+        (run.folder / "gate").touch()
+        await run.until_printed(b"named")
+        await run.checkpoint()
+        await run.rank.freeze()  # which follows the thaw
+    assert recorder.lines[-1] == "Write field 0 END"
+
+
+class Results(Recorder):
+    def before(self, event):
+        return self.lines.append
+
+
+async def test_a_write_that_a_bad_address_cuts_short_is_not_taken_for_a_full_disk(mode):
+    script = """
+pages = mmap.mmap(-1, 8192)
+call("mprotect", (at := ctypes.addressof(ctypes.c_char.from_buffer(pages))) + 4096, 4096, 0)
+os.lseek(f, 0, 0), call("pwrite64", f, at, 8192, 0)
+"""
+    async with Run(sys.executable, "-Ic", PRELUDE + script, mode=mode, watcher=(watcher := Results())) as run:
+        await run.finish()
+    assert 4096 in watcher.lines and -errno.ENOSPC not in watcher.lines
 
 
 class Strict(Recorder):

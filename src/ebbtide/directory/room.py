@@ -20,9 +20,12 @@ _AMPLE_FILES = 10_000
 _LOOK_EVERY_S = 0.1
 
 
-def check_result(path: str, is_tight: bool, result: int) -> None:
-    """With ample room, ENOSPC is the answer to a program that has tried how much it can reserve."""
-    if result == -errno.EDQUOT or (is_tight and result == -errno.ENOSPC):
+def check_result(path: str, is_trial: bool, result: int) -> None:
+    """`is_trial` says that the call only asks for room, on a disk that has plenty: a program may try how much it gets.
+
+    Any other call's ENOSPC counts whatever the free space, since a neighbour can fill a disk for only an instant.
+    """
+    if result == -errno.EDQUOT or (result == -errno.ENOSPC and not is_trial):
         raise DiskFull(path)
 
 

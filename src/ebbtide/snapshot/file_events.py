@@ -57,12 +57,14 @@ class Write(Struct, frozen=True):
     end: int
     append: bool = False  # by O_APPEND, so that `start` is the file's size
     unlinked: bool = False  # `path` was the file's name, and has been removed
+    reserves: bool = False  # by `fallocate`, which asks for room and changes no byte
 
 
 class SetAttributes(Struct, frozen=True):
     """The mode, owner or times of a file, folder or link are about to change."""
 
     path: str
+    handle: str = ""  # opens the file during the event, if `path` was its name and has been removed
 
 
 class AtHome(Struct, frozen=True):
@@ -73,6 +75,7 @@ class AtHome(Struct, frozen=True):
     names: tuple[str, ...] = ()  # that it may make or remove in the first two; "d/" stands for all that is in "d"
     is_done: bool = False  # the tracer has changed those itself
     is_caller_gone: Callable[[], bool] = bool  # a call in which it is killed never returns
+    reserves: bool = False  # as in `Write`
 
 
 FileEvent = AtHome | Reopen | Create | Remove | Rename | Write | SetAttributes

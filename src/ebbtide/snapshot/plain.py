@@ -29,7 +29,7 @@ from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.path_calls import PATH_CALLS, UNIX_FAMILY, NamedPath, named_paths, open_flags
 from ebbtide.snapshot.ptrace import Task, as_int
 from ebbtide.snapshot.seccomp import ALWAYS, Test, When, has_any
-from ebbtide.snapshot.setup import HOME
+from ebbtide.snapshot.socket_addresses import socket_address
 from ebbtide.snapshot.table import Refusal
 from ebbtide.snapshot.tree import Tree
 from ebbtide.snapshot.view import AT_CWD
@@ -38,6 +38,7 @@ from ebbtide.snapshot.x86_64 import Registers
 _FUTEX_COMMAND, _FUTEX_REALTIME, _FUTEX_WAIT_BITSET = 0x7F, 0x100, 9
 _FUTEX_INHERITING = 6, 7, 8, 11, 12, 13  # their words hold the host's thread ids
 _ABSOLUTE = 1
+_AT_EXECFN = 31
 _MOVED_WITH_A_MUTEX = f"the rank has been moved, and now {Refusal.PLAIN_MUTEX.value}"
 _INTERPRETER = re.compile(rb"#![ \t]*([^ \t\n\0]+)[ \t]*([^\n\0]*)")
 _SCRIPT_LINE_BYTES, _MOST_INTERPRETERS = 255, 5
@@ -87,7 +88,7 @@ def on_call(tree: Tree, task: Task, name: str, registers: Registers, paths: list
 
 
 def before_exec(task: Task, given: str, rewritten: bytes) -> bytes:
-    """The path to execute. The kernel passes it to a script, so it must leave room to put the given one back."""
+    """The path to execute. The kernel passes it to the program, so it must leave room to put the given one back."""
     rewritten = rewritten.rjust(len(os.fsencode(given)), b"/")
     task.script_names = rewritten, os.fsencode(given)
     return rewritten
@@ -100,21 +101,14 @@ def on_exec(tree: Tree, task: Task) -> None:
     if task.script_names:
         (rewritten, given), task.script_names = task.script_names, None
         count, _, *later = task.read_words(task.registers().sp, 4)
-        for address in later[: count - 1]:  # the name follows the interpreter, and perhaps one option
+        vector = dict(struct.iter_unpack("2Q", procfs.read_bytes(f"/proc/{task.tid}/auxv")))
+        # A script's name also follows its interpreter, and perhaps one option.
+        for address in [vector[_AT_EXECFN], *later[: count - 1]] if given else ():
             if os.fsencode(task.read_string(address)) == rewritten:
                 task.write(address, given.ljust(len(rewritten), b"\0"))
     if tree.translates_ids:
         cpu_time.write_table(tree, task)
         vdso.divert_clocks(task)
-
-
-def socket_address(tree: Tree, path: str) -> bytes:
-    """For a path of the host's in the rank's home. An address is short, and the home is the directory of process 1.
-
-    The kernel tells the rank that address, so it must outlast a move.
-    """
-    tree.view.aliases[alias := f"/proc/./{tree.init.tid}/cwd"] = HOME  # the dot sets it apart from the rank's own ids
-    return os.fsencode(alias + path[len(tree.view.home) :])
 
 
 def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, paths: list[NamedPath]) -> None:
@@ -125,8 +119,11 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
         target = os.fsencode(names.get(first.host) or view.read_proc_link(first.host))
         _answer(task, arguments[first.argument + 1], target[: as_int(arguments[first.argument + 2])])
     on_host = {path.argument: path.host for path in paths if path.needs_namespaces}
-    if tree.restored and open_flags(name, arguments) is not None:
-        differs = proc_counters.must_be_corrected(tree, first.host) or plain_ids.SHOWS_IDS.fullmatch(first.host)
+    if open_flags(name, arguments) is not None:
+        differs = proc_copies.shows_host_paths(tree, first.host) or (
+            tree.restored
+            and (proc_counters.must_be_corrected(tree, first.host) or plain_ids.SHOWS_IDS.fullmatch(first.host))
+        )
         if differs and (copy := proc_copies.to_open(tree, task, first.host)):
             on_host[first.argument] = copy
     if name != "execve" or not start_interpreter(tree, task, registers, first):
@@ -146,9 +143,8 @@ def start_interpreter(tree: Tree, task: Task, registers: Registers, script: Name
     added = itertools.accumulate((len(word) + 1 for word in words[:-1]), initial=at + 8 * count)
     task.write_anywhere(at, struct.pack(f"{count}q", *added, *given[1:], 0) + texts)
     task.change_arguments(registers, {1: at})
-    tree.replace_arguments(
-        task, registers, {0: os.fsencode(program if tree.plain else tree.view.inside(program)) + b"\0"}
-    )
+    path = before_exec(task, script.text, os.fsencode(program if tree.plain else tree.view.inside(program)))
+    tree.replace_arguments(task, registers, {0: path + b"\0"})
     return True
 
 
@@ -178,7 +174,7 @@ def _translate_receiver(tree: Tree, task: Task, name: str, registers: Registers)
     address, size = arguments[4:] if name == "sendto" else task.read_words(arguments[1], 2)
     receivers = named_paths(tree.view, task, "connect", (0, address, size)) if address else []
     for path in (each.host for each in receivers if each.needs_namespaces):
-        on_host = UNIX_FAMILY + (socket_address(tree, path) if tree.view.at_home(path) else os.fsencode(path))
+        on_host = UNIX_FAMILY + socket_address(tree, path)
         tree.replace_arguments(task, registers, {4: on_host})
         if name == "sendto":
             task.change_arguments(registers, {5: len(on_host)})
@@ -204,14 +200,14 @@ def rewrite_paths(
     tree: Tree, task: Task, name: str, registers: Registers, paths: list[NamedPath], names: dict[int, str]
 ) -> None:
     """Makes the call use other names, which are given by argument."""
-    view, first, changes = tree.view, paths[0], {}
+    first, changes = paths[0], {}
     for path in paths:
         if path.argument in names:
             changes[path.argument] = os.fsencode(names[path.argument] + _ending(name, path.text))[:PAGE_BYTES] + b"\0"
     if not changes:
         return
     if name in ("bind", "connect"):
-        if tree.plain and view.at_home(first.host):
+        if not first.text.endswith(("/", "/.")):
             changes[1] = socket_address(tree, first.host) + b"\0"
         changes[1] = UNIX_FAMILY + changes[1]
         task.change_arguments(registers, {2: len(changes[1])})

@@ -1,4 +1,4 @@
-"""Where a file in /proc would show a restored rank the kernel's ids or counters, the rank opens a corrected copy.
+"""Where a file in /proc would show a rank the host's paths, ids or counters, the rank opens a corrected copy.
 
 As the kernel does with its own text, the tracer writes the copy anew whenever it is read from its start. The copy is
 deleted at once, and its last name says which file it shows, in the rank's ids.
@@ -29,6 +29,9 @@ USES: dict[str, When] = {
     "fcntl": [[Test(1, [fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC])]],
 }
 _NAME = re.compile(r".*/(:proc:\d+(?::task:\d+)?:\w+)\.\w+ \(deleted\)")
+_MAPS = re.compile(r"/proc/(\d+)(?:/task/\d+)?/(?:maps|smaps|numa_maps)")
+_MAPPED_FILE = re.compile(r"^([0-9a-f]+-[0-9a-f]+(?: \S+){4} +)(/.*)", re.M)
+_NUMA_FILE = re.compile(r"(?<= file=)/\S*")
 # A filter stays for good. So a copy gets one of these descriptors, which the process's later files are unlikely to get.
 _HIGH = range(768, 1024)
 _MOST_DESCRIPTORS = 16  # that get a filter each, since the kernel limits the length of a process's filters
@@ -40,6 +43,11 @@ def on_open(tree: Tree, task: Task, registers: Registers, path: NamedPath) -> No
         name = os.fsencode(tree.view.inside(copy)) + b"\0"
         task.write_anywhere(at := registers.below_stack(len(name)), name)
         task.change_arguments(registers, {path.argument: at})
+
+
+def shows_host_paths(tree: Tree, host: str) -> bool:
+    """Whether this path of the host's lists the mapped files of one of the rank's processes, by the host's names."""
+    return bool(tree.plain and (found := _MAPS.fullmatch(host)) and int(found[1]) in tree.tasks)
 
 
 def to_open(tree: Tree, task: Task, host: str) -> str | None:
@@ -116,6 +124,23 @@ def _text(tree: Tree, task: Task, path: str) -> bytes | None:
     host = re.sub(r"\d+", lambda number: str(tree.host_id(int(number[0]))), path)
     with suppress(FileNotFoundError, ProcessLookupError):
         text = proc_counters.corrected(tree, host, procfs.read(host if tree.plain else f"/proc/{task.tid}/root{path}"))
+        if shows_host_paths(tree, host):
+            text = _with_the_ranks_paths(tree, text)
         shows_ids = tree.plain and plain_ids.SHOWS_IDS.fullmatch(host)
         return os.fsencode(plain_ids.translated(tree, host, text) if shows_ids else text)
     return None
+
+
+def _with_the_ranks_paths(tree: Tree, maps: str) -> str:
+    """`numa_maps` writes some characters of a path as octal numbers."""
+
+    def inside(host: str) -> str:
+        return tree.view.inside(os.fsdecode(tree.stand_ins.get(host, host)))
+
+    def escaped_inside(escaped: re.Match[str]) -> str:
+        host = re.sub(r"\\([0-7]{3})", lambda octal: chr(int(octal[1], 8)), escaped[0])
+        return re.sub(r"[\n\t= ]", lambda character: f"\\{ord(character[0]):03o}", inside(host))
+
+    if _MAPPED_FILE.search(maps):
+        return _MAPPED_FILE.sub(lambda line: line[1] + inside(line[2]), maps)
+    return _NUMA_FILE.sub(escaped_inside, maps)

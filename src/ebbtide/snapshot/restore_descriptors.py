@@ -18,7 +18,7 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from ebbtide.base.beneath import pinned
-from ebbtide.snapshot import lost_programs, pages, plain, procfs, restorable, sockets, stub, wall_calls, x86_64
+from ebbtide.snapshot import lost_programs, pages, procfs, restorable, sockets, stub, wall_calls, x86_64
 from ebbtide.snapshot.enclosure import Courier
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.fuse_locks import F_OFD_SETLK
@@ -47,11 +47,11 @@ from ebbtide.snapshot.path_calls import UNIX_FAMILY
 from ebbtide.snapshot.ptrace import Task, syscall
 from ebbtide.snapshot.restore_memory import mapping_call, open_flags
 from ebbtide.snapshot.save_descriptors import F_SETPIPE_SZ
+from ebbtide.snapshot.socket_addresses import LONGEST_ADDRESS, socket_address
 from ebbtide.snapshot.stub import Call
 from ebbtide.snapshot.tree import Tree
 
 CHANNEL = 1  # the number under which each process inherits its end
-_LONGEST_ADDRESS = 107
 _CREATING = os.O_CREAT | os.O_EXCL | os.O_TRUNC
 _TFD_IOC_SET_TICKS = 0x40085400
 _EPOLL_CTL_ADD = 1
@@ -162,8 +162,7 @@ class OpenFiles:
         names = [path for name in saved if os.path.lexists(path := tree.view.outside(os.fsdecode(name)))]
         scratch = f"{tree.view.home}/{secrets.token_hex(8)}"
         for bound in *names, scratch:
-            address = plain.socket_address(tree, bound) if tree.plain else os.fsencode(tree.view.inside(bound))
-            if len(address) <= _LONGEST_ADDRESS:
+            if len(address := socket_address(tree, bound)) <= LONGEST_ADDRESS:
                 break
         if taken := self._bound.intersection(names):
             raise Unfit(f"the image does not say which of two listeners has the name {tree.view.inside(min(taken))}")

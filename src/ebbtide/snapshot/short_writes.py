@@ -6,6 +6,7 @@ The kernel then reports no error, only a smaller count, and many programs never 
 import errno
 import os
 import resource
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
@@ -21,13 +22,23 @@ def as_heard(task: Task, name: str, arguments: tuple[int, ...], event: FileEvent
     """The result of the call that the event has told of, or the error that the rest of its bytes would have met."""
     if result <= 0 or not isinstance(event, Write | AtHome) or name not in ("write", "pwrite64", *_VECTORS):
         return result
-    with suppress(OSError):  # another thread has freed the vector
+    with suppress(OSError):  # the call was given a bad address, or another thread has freed the vector
         spans = task.read_spans(arguments[1], as_int(arguments[2])) if name in _VECTORS else [arguments[1:3]]
         if result >= min(sum(size for _, size in spans), _MOST_IN_ONE_CALL_BYTES):
             return result
         if lacks_room(Path(event.path).parent):
-            return -errno.EDQUOT  # which counts as a full disk whatever the free space
+            return -errno.EDQUOT
+        _read_byte(task, spans, result)
         limit = resource.prlimit(task.pid, resource.RLIMIT_FSIZE)[0]
         if not 0 <= limit <= os.stat(f"/proc/{task.tid}/fd/{as_int(arguments[0])}").st_size:
-            return -errno.ENOSPC  # which counts if room was tight, though some has been freed since
+            return -errno.ENOSPC  # and some room has been freed since
     return result
+
+
+def _read_byte(task: Task, spans: Sequence[Sequence[int]], offset: int) -> None:
+    """Raises `OSError` if the bytes to be written have no memory there, which cuts a write short too."""
+    for address, size in spans:
+        if offset < size:
+            task.read(address + offset, 1)
+            return
+        offset -= size

@@ -1,0 +1,18 @@
+# Without namespaces, a rank learnt the host's paths, and could not name a socket
+
+Status: fixed
+
+**Found by** an independent tester (a model). A program found its own folder in `/proc/self/maps`, as the `whereami` library does. After a resumption that folder was gone, so the program
+missed its optional settings, and completed with 6 in place of 42. Another could not bind a Unix socket in its directory by a path of 47 bytes.
+
+**Cause.** The tracer corrected `readlink` and `getcwd`, but not `maps`, `smaps`, `numa_maps` or `AT_EXECFN`. It shortened only the addresses of sockets in the rank's home.
+
+**Fix.** The rank opens a corrected copy of those three files from its start, as it does of `stat` once restored. The given path is put back at `AT_EXECFN`, as it already was in a script's arguments.
+Keeping the host's paths as aliases was the other choice, and is cheaper. But a program could not compare such a path with `getcwd`, or pass it to another rank.
+
+A socket elsewhere is reached through a link in the home to its folder (`snapshot/socket_addresses.py`). With namespaces that is done when the rewritten path is too long.
+
+**Cost.** Without namespaces, opening and reading `maps` took 0.7, 1.2 and 1.6 ms before, and takes 5.4, 4.8 and 4.4 (on three overloaded cores). Starting a program took 7.1 to 11.9 ms, and takes 8.3 to 13.6.
+A rank that was suspended with a host's path already in its memory keeps that path.
+
+**Test.** `tests/snapshot/test_learnt_paths.py`.
