@@ -127,6 +127,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [Folders that a job owns beside its directory](own-folders.md)
 - [`run` syncs at every save, and keeps what it overwrites](syncing.md)
 - [Steering a running job by edits](steering-by-edits.md)
+- [What a job hands on, and what counts as a rank's work](what-a-job-hands-on.md)
 - [Runs that append to one file](runs-that-append-to-one-file.md)
 - [A program's copy mirrors the user's real paths](mirrored-paths.md)
 - [A job's files are part of its checkpoints](files-in-checkpoints.md)

@@ -101,6 +101,38 @@ def test_a_name_that_is_gone_is_free_again_and_leaves_no_note(tmp_path):
         job.ranks[2].write("part-1", b"")
 
 
+@pytest.mark.parametrize("second", SECOND_WRITES)
+def test_who_has_written_a_name_outlasts_saves_and_rollbacks(tmp_path, second):
+    job = python_job(tmp_path)
+    job.ranks[0].write("table", b"rank 0")
+    for rank in 1, 2:
+        job.ranks[rank].append("log", b"%d" % rank)
+    for _ in range(2):
+        job.save()
+        job.restart()
+        job.ranks[0].append("table", b" again")
+    with pytest.raises(CannotKeepFiles, match="blocks 0 and 1 both write 'table'"):
+        SECOND_WRITES[second](job.ranks[1])
+    with pytest.raises(CannotKeepFiles, match="blocks 1 and 2 both write 'log'"):
+        job.ranks[1].remove("log")
+
+
+def test_a_checkpoint_has_the_writers_of_its_boundary_though_the_blocks_run_on(tmp_path):
+    job = python_job(tmp_path)
+    for name in "scratch", "log":
+        job.ranks[0].write(name, b"rank 0")
+    store = job.mark()
+    job.ranks[0].remove("scratch")
+    job.ranks[1].write("scratch", b"rank 1")
+    job.ranks[1].append("log", b"rank 1")
+    store()
+    job.restart()
+    for name in "scratch", "log":
+        job.ranks[0].write(name, b"still its own")
+        with pytest.raises(CannotKeepFiles, match=f"blocks 0 and 2 both write '{name}'"):
+            job.ranks[2].write(name, b"")
+
+
 @pytest.mark.parametrize("site", [{"mode": "shared"}, {"mode": "private"}, {"is_python_job": False}], ids=str)
 def test_a_program_and_a_job_that_has_chosen_do_not_stop(tmp_path, site):
     job = Job(tmp_path, **{"mode": "unsaid", "is_python_job": True} | site)
@@ -121,7 +153,7 @@ def test_a_job_with_one_directory_may_go_on_with_a_copy_for_each_rank(tmp_path):
     job.save()
     resumed(job, folders="each").ranks[1].append("mesh", b" and mine")
     job.save()
-    assert job.fetch() == {"mesh": b"common", "mesh.rank-1": b"common and mine"}
+    assert job.fetch() == {"mesh": b"common and mine"}
 
 
 def test_each_ranks_part_of_a_log_comes_back_though_equal_files_come_once(tmp_path):
