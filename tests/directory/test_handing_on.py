@@ -2,9 +2,11 @@
 
 import os
 import shutil
+from pathlib import Path
 
 import pytest
 
+from ebbtide.client.sync.listing import read_listing
 from ebbtide.directory.errors import CannotKeepFiles
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.edits import EditedFile, store_edit
@@ -119,6 +121,14 @@ def test_ranks_that_each_change_a_given_file_each_return_a_part(chain, give):
     for rank in 1, 2:
         job.ranks[rank].append("log", b" and more")
     assert saved(job) == {"log": b"old and more", "log.rank-2": b"old and more"}
+
+
+def test_a_sync_takes_a_put_file_for_the_jobs_work_once_any_rank_has_changed_it(chain):
+    job = given_by_put(chain, **FILES)
+    change(job.ranks[1])
+    job.save()
+    root = Path(job.kept[-1].trees[0].start.removeprefix("_"))
+    assert read_listing(job.store.chunks, job.kept[-1].trees, root, may_be_in_place=True).put == {b"untouched"}
 
 
 def test_a_change_of_mode_alone_is_a_ranks_work(chain):

@@ -75,7 +75,7 @@ class Run(SavedData):
         return self.sync(self.status, folder or self.case, occasion)
 
     def _checkpoint(self, **_):
-        return SimpleNamespace(ref=None, state=self.state)
+        return SimpleNamespace(ref=None, state=self.state, has_others_work=False)
 
     def _listing(self, _saved, root, is_own, _occasion):
         def read(*place):
