@@ -89,7 +89,7 @@ def see_through(
             # The files come first, since the job can be resumed while a slow reader holds the output up.
             failures = [] if delivery.has_files else syncer.finish(job.exit_status)
             if not failures and job.state == "completed":
-                delivery.note_files()
+                delivery.note_files(job)
                 syncer.forget()
             failures += relay.finish(job)
     delivery.close()

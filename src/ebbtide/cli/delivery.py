@@ -17,32 +17,37 @@ from ebbtide.client.state import state_file, wait_for_lock
 from ebbtide.protocol import api
 
 TURN_S = 10.0  # the wait for the writer of a command that has just been killed
+_NOWHERE = f"{os.devnull}/output"  # where no file can be made
+_OF_ANY_ATTEMPT = 1  # as 0.6.0 noted that the files had come
 
 
 class Delivery:
-    """The file has a record for each stream of each rank. The first record is for all else: whether the job's last
+    """The file has a record for each stream of each rank. The first record is for all else: which attempt's last
     files have come, and the time of the last remark, in microseconds.
     """
 
     def __init__(self, job: api.JobStatus, takes_up: bool) -> None:
         """Unless it `takes_up` an earlier command's work, it begins again."""
-        self._file = os.open(state_file(job, "output"), os.O_RDWR | os.O_CREAT, 0o600)
+        self._file = os.open(path := str(state_file(job, "output")), os.O_RDWR | os.O_CREAT, 0o600)
         is_locked = wait_for_lock(lambda: fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB), TURN_S * takes_up)
         if takes_up and not is_locked:
             raise ClientError(f"another command is attached to {job.id}; `ebbtide logs -f {job.id}` shows its output")
         if not is_locked:  # a repeat of a submission gets all the output too, beside the first
-            self._file = linux.memfd_create("output")
+            self._file, path = linux.memfd_create("output"), _NOWHERE
         elif not takes_up:
             os.ftruncate(self._file, 0)
+        unrecorded = writer.recover(self._file, path) if takes_up else []
         data = os.pread(self._file, os.fstat(self._file).st_size // RECORD.size * RECORD.size, 0)
         self.is_first = not data
-        self.repeats = Repeats(state_file(job, "tails"), takes_up=not self.is_first)
+        self.repeats = Repeats(state_file(job, "tails"), takes_up=not (self.is_first or unrecorded))
         (self._has_files, self._remarked_us), *records = RECORD.iter_unpack(data or bytes(RECORD.size))
+        if job.state != "completed" or self._has_files not in (_OF_ANY_ATTEMPT, _OF_ANY_ATTEMPT + job.term):
+            self._has_files = 0  # a cluster that has been restored from a backup runs the job again
         self.positions = {(at // 2, 1 + at % 2): record for at, record in enumerate(records) if record[1]}
         self._record_the_rest()
         self._socket, theirs = socket.socketpair()
         with theirs:
-            command = [sys.executable, "-IS", writer.__file__, str(self._file)]
+            command = [sys.executable, "-IS", writer.__file__, str(self._file), path, *unrecorded]
             self._writer = subprocess.Popen(
                 command, stdin=theirs.fileno(), pass_fds=[self._file], start_new_session=True
             )
@@ -51,8 +56,8 @@ class Delivery:
     def has_files(self) -> bool:
         return bool(self._has_files)
 
-    def note_files(self) -> None:
-        self._has_files = True
+    def note_files(self, job: api.JobStatus) -> None:
+        self._has_files = _OF_ANY_ATTEMPT + job.term
         self._record_the_rest()
 
     def remarked_until(self) -> float:
