@@ -18,6 +18,7 @@ from ebbtide.client import Client, RefusedError
 from ebbtide.client.submission import JobConfig, prepare
 from ebbtide.cloud.hosts.messages import host_of
 from ebbtide.job.api import JobError
+from ebbtide.job.loading.environment import locate, pack_software
 from ebbtide.store import environments
 from tests.conftest import eventually, run_command
 from tests.job.test_shipping import write
@@ -235,6 +236,26 @@ def test_the_kernel_refuses_a_change_that_the_tracer_does_not_look_at(client, ca
     make_environment(case / "env")
     script = "import os; print(bool(os.statvfs('env/share').f_flag & os.ST_RDONLY))"
     assert printed(client, client.run(["/usr/bin/python3", "-c", script], 1, environment="env").id) == "True\n"
+
+
+@pytest.mark.parametrize("place", ["case/env", "soft/env"])
+def test_a_way_out_of_it_leads_where_it_does_from_its_usual_path(client, tmp_path, case, place):
+    software = make_environment(tmp_path / place)
+    write(software.parent, {"tables/factor": "6\n"})
+    (software / "tables").symlink_to("../tables")
+    script = f"cat {software}/tables/factor {software}/../tables/factor $(realpath {software}/bin)/../../tables/factor"
+    assert printed(client, client.run(["sh", "-c", script], 1, environment=software).id) == "6\n" * 3
+
+
+def test_a_virtual_environment_goes_whole_and_of_its_pythons_prefix_only_pythons_folders(tmp_path):
+    write(tmp_path, {"local/bin/python3": "", "local/lib/os.py": "", "local/share/keyring": "a secret"})
+    write(tmp_path, {"venv/pyvenv.cfg": "", "venv/envs/table": "", "venv/bin/tool": ""})
+    (tmp_path / "venv/bin/python").symlink_to(tmp_path / "local/bin/python3")
+    archive = pack_software(locate(str(tmp_path / "venv")))
+    kept.unpack(archive.file, tmp_path / "host")
+    top = tmp_path / "host/tree" / tmp_path.relative_to("/")
+    files = {str(path.relative_to(top)) for path in top.rglob("*") if path.is_file() and not path.is_symlink()}
+    assert files == {"local/bin/python3", "local/lib/os.py", "venv/pyvenv.cfg", "venv/envs/table", "venv/bin/tool"}
 
 
 def test_links_to_it_come_back_with_its_usual_path_and_never_replace_it(client, case):

@@ -25,13 +25,14 @@ log = logging.getLogger(__name__)
 
 MOST_BYTES = 32 << 30
 _OF_CONDA_ITSELF = "pkgs", "envs"  # its downloads and its other environments, which a base environment holds
+_OF_A_PYTHON = "lib", "lib64", "include"  # in its prefix, beside the folder of its program
 
 
 @dataclass(frozen=True)
 class Located:
     """An environment at its submitter's."""
 
-    roots: tuple[Path, ...] = ()  # real paths: its own, and that of a virtual environment's Python
+    roots: tuple[Path, ...] = ()  # real paths: its own, and those of a virtual environment's Python
     links: tuple[Path, ...] = ()  # that lead to those
 
     def holds(self, path: Path) -> bool:
@@ -73,7 +74,7 @@ def locate(given: str) -> Located:
     for python in [root / "bin/python"] if (root / "bin/python").exists() else []:
         *way, program = way_to(python)
         if not (program.is_relative_to(root) or _is_the_systems(program)):
-            roots.append(program.parents[1])
+            roots += _folders_of_python(program)
             links += way
     is_within = Located(tuple(roots)).holds
     roots = [one for one in roots if not is_within(one.parent)]
@@ -121,13 +122,22 @@ def with_links(chosen: Plan, located: Located, own: Sequence[Path]) -> Plan:
     )
 
 
+def _folders_of_python(program: Path) -> list[Path]:
+    """A conda environment is whole. Any other prefix may be a home or `~/.local`, with much that is not Python's."""
+    if ((prefix := program.parents[1]) / "conda-meta").is_dir():
+        return [prefix]
+    folders = dict.fromkeys([program.parent, *(prefix / name for name in _OF_A_PYTHON)])
+    return [folder for folder in folders if folder.is_dir() and not folder.is_symlink()]
+
+
 def _names_in(root: Path) -> Iterator[Path]:
     def refuse(error: OSError) -> None:
         raise JobError(f"cannot ship {error.filename}: {error.strerror}")
 
     yield root
+    left_out = _OF_CONDA_ITSELF if (root / "conda-meta").is_dir() else ()
     for parent, folders, files in os.walk(root, onerror=refuse):
-        folders[:] = sorted(set(folders).difference(_OF_CONDA_ITSELF if parent == str(root) else ()))
+        folders[:] = sorted(set(folders).difference(left_out if parent == str(root) else ()))
         for path in (Path(parent, name) for name in sorted(folders + files)):
             if not (path.is_symlink() or path.is_file() or path.is_dir()):
                 raise JobError(f"cannot ship {path}: it is a pipe, a socket or a device")
