@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from ebbtide.snapshot.file_events import END, Write
 from ebbtide.store.histories import Growth, History, Inherited
 from tests.directory.rig import Job
 
@@ -13,6 +14,13 @@ SHIPPED = {"table": b"head\n", "empty": b""}
 
 def seek_and_write(rank, name, data):
     rank.write(name, data, SEEKING, len(rank.read(name)) if rank.exists(name) else 0)
+
+
+def copy(rank, name):
+    """As `cp` does where there is no such file."""
+    descriptor = rank.open(name, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+    rank.files.before(Write(f"{rank.cwd}/{name}", f"/proc/self/fd/{descriptor}", 0, END, is_copy=True))
+    os.write(descriptor, b"copy"), os.close(descriptor)
 
 
 def remove_if_there(rank, name):
@@ -26,6 +34,7 @@ CASES = {
     "append to an empty file": ("empty", lambda rank: rank.append("empty", b"a"), Growth.APPENDED, True),
     "seek in a shipped file": ("table", lambda rank: seek_and_write(rank, "table", b"a"), Growth.APPENDED, True),
     "fill a new file": ("new", lambda rank: seek_and_write(rank, "new", b"a"), Growth.FILLED, False),
+    "copy to a new file": ("new", lambda rank: copy(rank, "new"), Growth.REWRITTEN, False),
     "begin a new file": ("new", lambda rank: rank.write("new", b""), Growth.REWRITTEN, False),
     "empty an empty file": ("empty", lambda rank: rank.write("empty", b""), Growth.REWRITTEN, True),
     "write the same again": ("table", lambda rank: rank.write("table", b"head\n"), Growth.REWRITTEN, True),

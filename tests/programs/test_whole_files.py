@@ -56,7 +56,7 @@ def test_a_disk_that_is_too_full_for_a_file_to_grow_leaves_the_old_version(case,
     assert list(run.bring("stop").errors) == [b"restart"] and (case / "restart").read_bytes() == old
 
 
-@pytest.mark.parametrize("is_prepared", [False])
+@pytest.mark.parametrize("is_prepared", [False, True])
 def test_a_marker_comes_only_after_what_was_written_before_it(case, is_prepared):
     """One that has been prepared has an older time than the result, as after `cp -p`."""
     run = Run(case)

@@ -25,7 +25,7 @@ def growth_by(write: Write) -> Growth | None:
     if write.append:
         return Growth.APPENDED if write.start == 0 else None
     is_open_that_empties = write.start == 0 and write.handle == write.path
-    if is_open_that_empties or write.start != os.stat(write.handle).st_size:
+    if is_open_that_empties or (write.is_copy and write.start == 0) or write.start != os.stat(write.handle).st_size:
         return Growth.REWRITTEN
     return Growth.FILLED if write.start == 0 else None
 
@@ -51,6 +51,8 @@ class Histories:
         growth = min(history.growth, self._changes.growth_of(entry.path))
         if growth == Growth.EMPTY and entry.size:  # its contents came with it, and by no write
             growth = Growth.REWRITTEN
+        begun_ns = max(history.begun_ns, self._changes.rewritten_at_ns(entry.path))
+        history = structs.replace(history, begun_ns=begun_ns if begun_ns > entry.modified_ns else 0)
         return structs.replace(history, mark=history.mark or self._new_mark, growth=growth)
 
     def _at_the_base(self, path: bytes) -> History | None:

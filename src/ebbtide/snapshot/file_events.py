@@ -58,6 +58,7 @@ class Write(Struct, frozen=True):
     append: bool = False  # by O_APPEND, so that `start` is the file's size
     unlinked: bool = False  # `path` was the file's name, and has been removed
     reserves: bool = False  # by `fallocate`, which asks for room and changes no byte
+    is_copy: bool = False  # by `copy_file_range` or `sendfile`, as `cp` fills a new file
 
 
 class SetAttributes(Struct, frozen=True):

@@ -29,6 +29,7 @@ class History(Struct, frozen=True, array_like=True):
     is_shipped_file: bool = False  # the name still stands for the very file that was shipped
     start: int = 0  # the file's size before any job appended to it
     inherited: tuple[Inherited, ...] = ()  # these lie end to end from `start`, and the job's own bytes follow
+    begun_ns: int = 0  # when it took the name or was emptied, if its own time is older, as after `mv` or `cp -p`
 
     @classmethod
     def begun_with(cls, size: int, is_shipped_file: bool = False) -> "History":
