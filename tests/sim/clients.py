@@ -69,7 +69,7 @@ class Client(Process):
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
         known.submitted = SimpleNamespace(code_checksum="checksum")
-        known.files = FileRules()
+        known.files, known.full_id = FileRules(), source
         known.provenance = Provenance("operator", {}, is_isolated=False, has_others_work=False)
         self._make(Request(key, "submit", (spec, "checksum", None, known, origin)))
 
