@@ -123,6 +123,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [A job changes only what it owns](a-job-changes-only-what-it-owns.md)
 - [Races with an open](races-with-an-open.md)
 - [Destroying bytes only through a descriptor](destroying-through-a-descriptor.md)
+- [A job's files on a network file system](files-on-a-network-file-system.md)
 - [Outside files in images](outside-files-in-images.md)
 - [Folders that a job owns beside its directory](own-folders.md)
 - [`run` syncs at every save, and keeps what it overwrites](syncing.md)

@@ -13,7 +13,7 @@ Status: fixed
 **Fix.** While all ranks stand still, each worker goes through its ranks' descriptors and maps (`snapshot/held_files.py`). It refreshes each name, and checks that it leads to the held inode.
 If not, it searches the job's folder for the inode. It then flushes by the name that it has verified. The working directory is checked in the same way, at each use.
 
-A file that has no name left is treated as on one host: see [removed files](scratch-file-shared-through-files-is-parted.md).
+A file that has no name left is treated as on one host: see [removed files](containers-part-a-deleted-file.md) and [replaced inputs](put-keeps-a-job-from-being-saved.md).
 
 **Cost.** In each pause, two or three round trips for each held file, and a flush of each that is open to write. The search walks the job's folder, but only after another host has renamed or replaced a held file.
 

@@ -15,6 +15,6 @@ kept that file alive, so the stale name went on working. Saves also cached names
 **Fix.** The tracer refreshes each name on a call's way, in the job's folder and in unsaved paths, and a restore does so for all the names of its image (`snapshot/remote_names.py`).
 A host whose cache nothing can bypass stops the job by name (`directory/cache_trial.py`). The [design](../files-on-a-network-file-system.md) has the options and the costs.
 
-The same mistake was in `--unsaved` paths, in the test of whether a user's path means the job's copy, and in the marks for scratch files and for blocks that write one name.
+The same mistake was in `--unsaved` paths, in the test of whether a user's path means the job's copy, and in the notes of blocks that write one name.
 
 **Tests.** `tests/network/test_ranks.py`, and `tests/network/test_on_hosts.py`, which compares drawn operations with `mpiexec` and shows the stop.

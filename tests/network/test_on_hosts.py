@@ -82,6 +82,42 @@ def test_drawn_operations_end_as_under_mpiexec_through_moves_and_rollbacks(clien
     check_drawn_operations(client, tmp_path, mounts[0], seed)
 
 
+READS_EACH_STEP = """
+import time
+from pathlib import Path
+import ebbtide
+
+class Job(ebbtide.Job):
+    blocks = 3
+
+    def setup(self, block):
+        return {"seen": []}
+
+    def step(self, block, state):
+        time.sleep(0.05)
+        state["seen"].append(word := Path("word").read_text())
+        return block.allreduce(word == "last", "max")
+
+    def result(self, block, state):
+        return block.gather(state["seen"])
+"""
+
+
+def test_an_edit_reaches_the_blocks_of_all_hosts_in_one_step(client, tmp_path):
+    (project := tmp_path / "project").mkdir()
+    (project / "job.py").write_text(READS_EACH_STEP)
+    (word := project / "word").write_text("first")
+    job = client.submit(f"{project}/job.py:Job", workers=RANKS, policy="fixed").id
+    eventually(lambda: (status := client.job(job)).iteration and len(status.machines) == RANKS, PATIENCE_S)
+    for text in "next", "last":
+        word.write_text(text)
+        client.wait_edited(job, client.put(job, {"word": word}).number, PATIENCE_S)
+    status = client.wait(job, PATIENCE_S)
+    assert (status.state, status.rollbacks) == ("completed", 0), status
+    seen, *others = client.result(job)
+    assert others == [seen, seen] and list(dict.fromkeys(seen)) == ["first", "next", "last"]
+
+
 @pytest.mark.parametrize("side", ["host", "the controller's host"])
 def test_a_job_stops_where_a_cache_cannot_be_bypassed(tmp_path, side):
     with Volume(tmp_path) as volume:

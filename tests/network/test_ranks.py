@@ -9,6 +9,7 @@ import pytest
 from ebbtide.base.shared_files import why_parted
 from ebbtide.directory.journal import flush_file
 from ebbtide.snapshot.rank import Rank
+from ebbtide.snapshot.stand_in import ABOVE_MEMBER, StandIn
 from tests.snapshot.rig import Run
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS
 
@@ -166,3 +167,15 @@ async def test_a_removed_scratch_file_moves_with_its_rank(trees):
         run.settings["temporary"] = str(trees[1] / "tmp/0")
         await move(run, trees[1])
         assert await run.finish() == "b'one two'"
+
+
+def test_a_users_path_means_the_copy_once_another_host_has_made_it_there(views, tmp_path):
+    (case := tmp_path / "case").mkdir()
+    (bundle := tmp_path / "bundle").mkdir()
+    (bundle / ABOVE_MEMBER).write_text("\0".join(map(str, case.parents)))
+    copies = [view / str(tmp_path).lstrip("/") for view in views]
+    (copies[0] / "case").mkdir(parents=True)
+    stand_in = StandIn([str(case)], str(copies[0] / "case"), str(bundle))
+    assert not stand_in.is_the_jobs(f"{tmp_path}/results")
+    (copies[1] / "results").mkdir()
+    assert stand_in.is_the_jobs(f"{tmp_path}/results")

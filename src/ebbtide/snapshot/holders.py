@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 
+from ebbtide.base.lookups import unless_gone
 from ebbtide.snapshot import procfs
 from ebbtide.snapshot.procfs import Inode
 
@@ -29,7 +30,7 @@ class Holders:
             with suppress(OSError):  # it is another user's, or has ended
                 self._maps[pid] = procfs.read(f"/proc/{pid}/maps")
                 for number in os.listdir(folder := f"/proc/{pid}/fd"):
-                    with suppress(FileNotFoundError):
+                    with unless_gone():
                         self._descriptors[procfs.inode(os.stat(f"{folder}/{number}"))].append((pid, int(number)))
 
     def share(self, inode: Inode) -> bool:

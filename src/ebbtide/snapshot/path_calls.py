@@ -12,6 +12,7 @@ from ebbtide.snapshot.view import AT_CWD, View
 _AT_SYMLINK_NOFOLLOW, _AT_SYMLINK_FOLLOW = 0x100, 0x400
 _IN_DONT_FOLLOW = 0x2000000
 _ADDRESS_BYTES = 110
+_LOOKING = "stat", "lstat", "newfstatat", "access", "faccessat", "readlink"  # how the names of such calls begin
 _MAKING = "mkdir", "mknod", "symlink", "link", "rename", "bind"  # how the names of such calls begin
 UNIX_FAMILY = struct.pack("H", socket.AF_UNIX)
 
@@ -75,8 +76,13 @@ def makes_a_name(name: str, arguments: tuple[int, ...]) -> bool:
     return name.startswith(_MAKING) or bool((open_flags(name, arguments) or 0) & os.O_CREAT)
 
 
+def _only_reads(name: str, arguments: tuple[int, ...]) -> bool:
+    flags = open_flags(name, arguments)
+    return name.startswith(_LOOKING) if flags is None else not flags & (os.O_ACCMODE | os.O_CREAT | os.O_TRUNC)
+
+
 def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -> list[NamedPath]:
-    found = []
+    found, may_be_stale = [], view.remote.has_any and _only_reads(name, arguments)
     for place in _PLACES.get(name, ()):
         address = arguments[place.argument]
         if name in ("bind", "connect"):
@@ -89,7 +95,7 @@ def named_paths(view: View, task: Task, name: str, arguments: tuple[int, ...]) -
         follows = _follows_last_link(place, name, arguments, text)
         folder = as_int(arguments[place.argument - 1]) if place.after_folder else AT_CWD
         links = list[str]()
-        host, differs, is_redirected = view.resolve(task, folder, text, follows, links.append)
+        host, differs, is_redirected = view.resolve(task, folder, text, follows, links.append, may_be_stale)
         found.append(NamedPath(place.argument, text, host, differs or is_redirected, is_redirected, links))
     return found
 
