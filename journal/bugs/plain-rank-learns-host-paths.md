@@ -12,6 +12,9 @@ Keeping the host's paths as aliases was the other choice, and is cheaper. But a 
 
 A socket elsewhere is reached through a link in the home to its folder (`snapshot/socket_addresses.py`). With namespaces that is done when the rewritten path is too long.
 
+A restored rank also saw the host's process id in `SCM_CREDENTIALS` and in a pidfd's `fdinfo`. Both are now translated (`snapshot/plain_credentials.py`). For that, each `sendmsg` of such a rank stops,
+and each `recvmsg` of a process that has asked for credentials.
+
 **Cost.** Without namespaces, opening and reading `maps` took 0.7, 1.2 and 1.6 ms before, and takes 5.4, 4.8 and 4.4 (on three overloaded cores). Starting a program took 7.1 to 11.9 ms, and takes 8.3 to 13.6.
 A rank that was suspended with a host's path already in its memory keeps that path.
 

@@ -1,4 +1,4 @@
-"""The paths that the kernel tells a rank are the rank's own, and so still lead somewhere after a move."""
+"""The paths and ids that the kernel tells a rank are the rank's own, and so still hold after a move."""
 
 import sys
 
@@ -49,6 +49,30 @@ os.unlink(f"{{folder}}/two")
 os.unlink(sender), bound("three")
 print(*os.listdir(folder))
 """
+
+CREDENTIALS = f"""
+import os, socket, struct, sys, time
+def pair():
+    ours, theirs = socket.socketpair()
+    theirs.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1)
+    return ours, theirs
+ends = sys.argv[1] == "before" and pair()
+{UNTIL_THE_GATE_OPENS}
+ours, theirs = ends or pair()
+own = socket.SOL_SOCKET, socket.SCM_CREDENTIALS, struct.pack("3i", os.getpid(), os.getuid(), os.getgid())
+for given in [], [own]:
+    ours.sendmsg([b"1"], given)
+    print(theirs.recvmsg(1, 99)[1] == [own])
+print(f"Pid:\\t{{os.getpid()}}\\n" in open(f"/proc/self/fdinfo/{{os.pidfd_open(os.getpid())}}").read())
+"""
+
+
+@pytest.mark.parametrize("asked", ["before", "after"])
+async def test_sockets_and_pidfds_show_a_moved_rank_its_own_id(mode, asked):
+    async with Run(sys.executable, "-Ic", CREDENTIALS, asked, mode=mode) as run:
+        await run.until_printed()
+        await run.move()
+        assert (await run.finish()).split() == ["True"] * 3
 
 
 async def test_its_maps_show_its_own_paths(mode):

@@ -121,8 +121,7 @@ def _translate_paths(tree: Tree, task: Task, name: str, registers: Registers, pa
     on_host = {path.argument: path.host for path in paths if path.needs_namespaces}
     if open_flags(name, arguments) is not None:
         differs = proc_copies.shows_host_paths(tree, first.host) or (
-            tree.restored
-            and (proc_counters.must_be_corrected(tree, first.host) or plain_ids.SHOWS_IDS.fullmatch(first.host))
+            tree.restored and (proc_counters.must_be_corrected(tree, first.host) or plain_ids.shows_ids(first.host))
         )
         if differs and (copy := proc_copies.to_open(tree, task, first.host)):
             on_host[first.argument] = copy

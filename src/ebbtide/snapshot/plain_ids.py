@@ -11,8 +11,9 @@ import signal
 import socket
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 
-from ebbtide.snapshot import seccomp
+from ebbtide.snapshot import plain_credentials, seccomp
 from ebbtide.snapshot.cpu_time import NOT_FROM_THE_STUB
 from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.own_kills import READS
@@ -41,11 +42,13 @@ _FCNTL_GIVES_ID_AT = {_F_GETLK: 24, _F_OFD_GETLK: 24, _F_GETOWN_EX: 4}
 _SENDER_AT, _SIGNALFD_SENDER_AT = 16, 12
 _SI_USER, _SI_TKILL, _CHILD_CODES = 0, -6, range(1, 7)
 _ENTRY = struct.Struct("=16sHB")  # of a folder: its inode and offset, its size and its kind; the name follows
-SHOWS_IDS = re.compile(r"/proc/\d+(?:/task/\d+)?/(stat|status|children)")
+_SHOWS_IDS = re.compile(r"/proc/\d+(?:/task/\d+)?/(stat|status|children)")
+_DESCRIBES_DESCRIPTOR = re.compile(r"/proc/\d+(?:/task/\d+)?/fdinfo/\d+")
 _LISTS_IDS = re.compile(r"/proc(/\d+/task)?")
 _STATUS_IDS = re.compile(r"^(Tgid|Pid|PPid|NStgid|NSpid|NSpgid|NSsid):.*", re.M)
 
 STOPS: dict[str, When] = {
+    **plain_credentials.STOPS,
     **dict.fromkeys([*_TAKES_IDS, *_TAKES_ID_BY_KIND, *_GIVES_ID, *_GIVES_SIGNAL], ALWAYS),
     **dict.fromkeys(_TAKES_CLOCK, ((has_any(0, 1 << 31),),)),
     **dict.fromkeys(["timer_create", "capget", "getdents64", "signalfd", "signalfd4"], ALWAYS),
@@ -58,7 +61,9 @@ STOPS: dict[str, When] = {
 def on_call(tree: Tree, task: Task, name: str, registers: Registers) -> None:
     arguments = registers.arguments
     _translate_arguments(tree, task, name, registers)
-    if name in _GIVES_ID:
+    if name in plain_credentials.STOPS or name in plain_credentials.RECEIVES:
+        plain_credentials.on_call(tree, task, name, registers)
+    elif name in _GIVES_ID:
         task.at_return.append(lambda after: _translate_result(tree, after))
     elif name in _GIVES_SIGNAL and (address := arguments[_GIVES_SIGNAL[name]]):
         task.if_it_succeeds(lambda _: _translate_signal(tree, task, address, _SENDER_AT))
@@ -103,13 +108,21 @@ def translate_event(tree: Tree, event: bytes) -> bytes:
     return SIGNAL_EVENT.pack(value, number, how, tree.host_id(thread) if how == SIGEV_THREAD_ID else thread)
 
 
+def shows_ids(path: str) -> bool:
+    """For a path of the host's. Of all descriptors, only a pidfd has an id in its `fdinfo`."""
+    if _DESCRIBES_DESCRIPTOR.fullmatch(path):
+        with suppress(OSError):
+            return os.readlink(path.replace("/fdinfo/", "/fd/")).startswith(("anon_inode:[pidfd]", "pidfd:"))
+    return bool(_SHOWS_IDS.fullmatch(path))
+
+
 def translated(tree: Tree, path: str, text: str) -> str:
-    """The text of a file in /proc that `SHOWS_IDS`, as `ps` reads them."""
+    """The text of a file in /proc that `shows_ids`, as `ps` reads them."""
 
     def translate(text: str, count: int = 0) -> str:
-        return re.sub(r"\d+", lambda number: str(tree.inner_id(int(number[0]))), text, count=count)
+        return re.sub(r"(?<![-\d])\d+", lambda number: str(tree.inner_id(int(number[0]))), text, count=count)
 
-    if path.endswith("status"):
+    if path.endswith("status") or _DESCRIBES_DESCRIPTOR.fullmatch(path):
         return _STATUS_IDS.sub(lambda line: translate(line[0]), text)
     if path.endswith("stat"):  # the id, the name in brackets, the state, the parent, the group and the session
         start, _, rest = text.rpartition(")")

@@ -28,7 +28,8 @@ USES: dict[str, When] = {
     **dict.fromkeys([*_READS, "dup", "dup2", "dup3"], ALWAYS),
     "fcntl": [[Test(1, [fcntl.F_DUPFD, fcntl.F_DUPFD_CLOEXEC])]],
 }
-_NAME = re.compile(r".*/(:proc:\d+(?::task:\d+)?:\w+)\.\w+ \(deleted\)")
+_NAME = re.compile(r".*/(:proc:\d+(?::task:\d+)?:[\w:]+)\.\w+ \(deleted\)")
+_ID = re.compile(r"(?<=/proc/)\d+|(?<=/task/)\d+")
 _MAPS = re.compile(r"/proc/(\d+)(?:/task/\d+)?/(?:maps|smaps|numa_maps)")
 _MAPPED_FILE = re.compile(r"^([0-9a-f]+-[0-9a-f]+(?: \S+){4} +)(/.*)", re.M)
 _NUMA_FILE = re.compile(r"(?<= file=)/\S*")
@@ -56,7 +57,7 @@ def to_open(tree: Tree, task: Task, host: str) -> str | None:
     def inner_id(number: re.Match[str]) -> str:
         return str(other.id if (other := tree.tasks.get(int(number[0]))) else tree.inner_id(int(number[0])))
 
-    if (text := _text(tree, task, path := re.sub(r"\d+", inner_id, host))) is None:
+    if (text := _text(tree, task, path := _ID.sub(inner_id, host))) is None:
         return None
     with tempfile.NamedTemporaryFile(prefix=path.replace("/", ":") + ".", dir=tree.view.home, delete=False) as copy:
         copy.write(text)
@@ -121,12 +122,12 @@ def _stop_uses(task: Task, descriptor: int) -> None:
 
 
 def _text(tree: Tree, task: Task, path: str) -> bytes | None:
-    host = re.sub(r"\d+", lambda number: str(tree.host_id(int(number[0]))), path)
+    host = _ID.sub(lambda number: str(tree.host_id(int(number[0]))), path)
     with suppress(FileNotFoundError, ProcessLookupError):
         text = proc_counters.corrected(tree, host, procfs.read(host if tree.plain else f"/proc/{task.tid}/root{path}"))
         if shows_host_paths(tree, host):
             text = _with_the_ranks_paths(tree, text)
-        shows_ids = tree.plain and plain_ids.SHOWS_IDS.fullmatch(host)
+        shows_ids = tree.plain and plain_ids.shows_ids(host)
         return os.fsencode(plain_ids.translated(tree, host, text) if shows_ids else text)
     return None
 
