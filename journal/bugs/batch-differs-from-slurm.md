@@ -23,3 +23,4 @@ Under `-K`, Slurm's status is that of whichever task it has killed, and ours tha
 **Cost.** Each task of an `srun` whose input is an open pipe asks the store for more once a second, where only rank 0 did.
 
 **Tests.** `tests/cli/test_like_slurm.py` gives six sets of scripts to a real Slurm and to `batch`, and compares the files. `tests/cli/test_batch.py` has the refusals, and `test_slurms_variables_mislead_no_mpi_and_a_crash_in_one_ends_the_step` both MPIs.
+`tests/cli/test_cut_replies.py` has the lost reply.

@@ -14,5 +14,6 @@ a launcher that is killed or hung up, a supervisor that is killed, and a job tha
 **Cost.** When Ebbtide stops a script, a trap for `TERM` alone no longer runs. The changelog has the step. A `kill` reaches the script only after its jobs have saved; a second one reaches it at once.
 
 **As under Slurm.** After a user's `kill`, a script whose trap for `TERM` does not exit has 30 s on its host, though it can start no job. After SIGKILL to a launcher, the script's next command can begin before the supervisor has stopped it.
+A real Slurm 22.05 published half a result in both cases, in one run each.
 
 **Tests.** `tests/cli/test_stopped_batches.py`.

@@ -6,11 +6,13 @@ from contextlib import closing, contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from urllib.parse import urlsplit
 
+import msgspec
 import pytest
 
 from ebbtide.client import RefusedError
 from ebbtide.client.access import Access, read_access
 from ebbtide.client.transport import Transport
+from tests.conftest import run_command
 from tests.job.test_shipping import JOB
 
 
@@ -41,6 +43,15 @@ def test_a_part_of_a_refusal_is_asked_for_again():
     refusal = b'{"error": "there is no such job"}'
     with answered_with(404, "json", [b"", refusal[:9], refusal]) as transport, pytest.raises(RefusedError):
         transport.request("GET", "/", None, None)
+
+
+def test_a_batch_is_started_though_its_first_reply_is_lost(shared_cluster, tmp_path):
+    with shared_cluster.client() as client:
+        pool = msgspec.json.encode(client.pool())
+    (tmp_path / "job.sh").write_text("exit 7")
+    with answered_with(200, "json", [b"", pool]) as transport:
+        (tmp_path / "client.json").write_bytes(msgspec.json.encode(transport.access))
+        run_command("batch", "--cluster", "client.json", "--wait", "job.sh", cwd=tmp_path, status=7)
 
 
 def test_a_blocks_state_comes_with_its_length(shared_cluster, tmp_path):

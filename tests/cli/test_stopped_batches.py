@@ -75,7 +75,8 @@ def test_what_outlives_sigterm_starts_no_job_and_is_killed(desk):
     ("victim", "number"),
     [("front", signal.SIGHUP), ("runner", signal.SIGKILL), ("front", signal.SIGKILL), ("batch", signal.SIGKILL)],
 )
-def test_a_killed_launcher_or_supervisor_stops_the_script_and_leaves_no_job_running(desk, victim, number):
+def test_a_killed_launcher_or_supervisor_stops_the_script_and_leaves_no_job_running(desk, monkeypatch, victim, number):
+    monkeypatch.setenv("TMPDIR", str(desk.top))  # where a killed supervisor leaves its wrappers
     desk.put("job.sh", f"echo $$ > script\nsrun {SOLVER} &\necho $! > front\nwait\n{desk.gate()}\ncp field published")
     batch = desk.submit("job.sh")
     desk.wait_until_printed("step")
