@@ -25,7 +25,6 @@ from ebbtide.protocol.control import CopyRef
 from ebbtide.store import directory, environments, mapped_files, printed
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.checkpoint import SHELF_EXTENTS, CheckpointStore, Draft, output_key
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkWriter, as_reference, put_chunked
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.manifest import Piece
@@ -35,6 +34,7 @@ from tests.control.world import World
 from tests.sim.tasks import MemoryBlobs
 from tests.store.test_images import library, noise, rank_of
 from tests.store.test_mapped_files import save
+from tests.store.whole import is_all_there
 
 
 def test_no_checkpoint_counts_as_saved_unless_the_leaders_store_has_it(world):

@@ -28,6 +28,6 @@ async def test_no_files_are_taken_from_a_job_that_has_not_completed(world, has_s
 async def test_an_unforeseen_error_ends_only_that_job(world, monkeypatch):
     world.coordinator(source := world.start()).ends_at = 8
     world.until(lambda: world.status(source).state == "completed")
-    monkeypatch.setattr(first_files, "copy_files", lambda *_: [][0])
+    monkeypatch.setattr(first_files, "size_of_files", lambda *_: [][0])
     follower = await copy_for_a_follower(world, source)
     assert follower.state == "cancelled" and "IndexError" in follower.reason

@@ -1,11 +1,13 @@
 """How an edit's files land in a tree, and what the journal and the listing make of them."""
 
+import errno
 import os
 from pathlib import Path
 
 import pytest
 
-from ebbtide.directory.edits import LEAST_NEWER_NS, BadEdit
+from ebbtide.directory.edits import LEAST_NEWER_NS, BadEdit, TreeEditor
+from ebbtide.directory.errors import DirectoryError, DiskFull, LacksUpload
 from ebbtide.directory.job_directory import JobDirectory, Site
 from ebbtide.directory.shared_folder import SharedFolder
 from ebbtide.store.checkpoint import CheckpointStore
@@ -104,5 +106,17 @@ def test_an_edit_survives_the_loss_of_any_one_object_and_is_named_if_more_are_lo
     assert job.directory.take_edits(job.edits) == ([1], {}) and (job.here / "deck").read_text() == "second"
     job.blobs.delete(job.blobs.keys("jobs/j/edited/"))
     job.begin(3)
-    with pytest.raises(BadEdit, match="cannot take edit 1"):
+    with pytest.raises(LacksUpload, match="edit 1 is not in the checkpoint store"):
+        job.directory.take_edits(job.edits)
+
+
+@pytest.mark.parametrize(("number", "outcome"), [(errno.ENOSPC, DiskFull), (errno.EIO, DirectoryError)])
+def test_a_fault_that_may_pass_does_not_drop_the_edit(job, monkeypatch, number, outcome):
+    def fail(*_):
+        raise OSError(number, os.strerror(number))
+
+    job.put({"deck": "second"})
+    job.begin(2)
+    with monkeypatch.context() as patch, pytest.raises(outcome):
+        patch.setattr(TreeEditor, "_move_draft_to", fail)
         job.directory.take_edits(job.edits)

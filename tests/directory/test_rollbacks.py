@@ -14,12 +14,12 @@ from ebbtide.base.folders import remove_tree
 from ebbtide.directory.errors import CannotKeepFiles, DirectoryError, Fenced
 from ebbtide.directory.journal import Journal
 from ebbtide.snapshot.file_events import Create
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.origin import copy_states
 from ebbtide.store.trees import PIECE_BYTES
 from tests.directory import random_runs
 from tests.directory.rig import Job
 from tests.small_disk import SmallDisk, may_mount
+from tests.store.whole import is_all_there
 
 LARGE = random.Random(0).randbytes(8 * PIECE_BYTES)
 

@@ -2,6 +2,7 @@
 
 import io
 import math
+from contextlib import suppress
 
 import msgspec
 
@@ -285,9 +286,15 @@ class CoordinatorShell(TaskShell):
             case actions.DiscardRolledBack():
                 self.in_background(lambda: self.checkpoints.discard_rolled_back(self.order.term, action.restored))
             case actions.Sweep():
-                self.in_background(lambda: self.checkpoints.sweep(action.keep_from, self.order.term))
+                self.in_background(lambda: self._sweep(action))
             case _:
                 super().carry_out(action)
+
+    def _sweep(self, sweep):
+        self.checkpoints.sweep(sweep.keep_from, self.order.term)
+        with suppress(DamagedError):
+            if sweep.oldest:
+                self.checkpoints.sweep_files(self.checkpoints.manifest(sweep.oldest), sweep.own_files_only)
 
 
 def published(checkpoints, ref, kept={}):  # noqa: B006

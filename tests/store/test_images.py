@@ -17,7 +17,6 @@ from ebbtide.snapshot.image import PAGE_BYTES, Image, MappedFile
 from ebbtide.store import images, page_streams
 from ebbtide.store.blobs import DirectorySpec
 from ebbtide.store.checkpoint import CheckpointStore, Draft
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, put_chunked
 from ebbtide.store.directory import DirectoryBlobs
 from ebbtide.store.images import ImageWriter, SavedRank, StoredImage
@@ -25,6 +24,7 @@ from ebbtide.store.manifest import Piece
 from ebbtide.store.mapped_files import ChangedFileError
 from ebbtide.store.published import Published
 from ebbtide.store.redundancy import DamagedError
+from tests.store.whole import is_all_there
 
 
 class Saves:

@@ -15,13 +15,13 @@ from ebbtide.store import directory, mapped_files
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, MissingBlobError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader
 from ebbtide.store.images import ImageWriter
 from ebbtide.store.mapped_files import scrub_entries, store_for_all_jobs
 from ebbtide.store.origin import copy_states
 from ebbtide.store.scrub import Scrub
 from tests.store.test_images import library, noise, rank_of
+from tests.store.whole import is_all_there
 
 
 @pytest.fixture

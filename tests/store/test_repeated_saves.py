@@ -15,11 +15,11 @@ from ebbtide.store import directory
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.blobs import BlobsError, StoreFullError
 from ebbtide.store.checkpoint import CheckpointStore, Draft
-from ebbtide.store.checkpoint_reader import is_all_there
 from ebbtide.store.chunks import with_parity
 from ebbtide.store.manifest import Piece
 from ebbtide.store.mapped_files import store_for_all_jobs
 from tests.store.test_images import Saves, library, noise, rank_of
+from tests.store.whole import is_all_there
 
 LIBRARY_BYTES, SMALL_BYTES = 1 << 20, 10_000
 

@@ -10,13 +10,15 @@ from ebbtide.cli.options import json_option, with_client
 from ebbtide.client import Client, RefusedError
 from ebbtide.protocol import api
 
+_NAMED_JOBS = 5
+
 
 @click.command()
 @click.option("--largest", type=click.IntRange(0, api.MAX_PAGE), default=10, help="How many ended jobs to name.")
 @json_option
 @with_client
 def storage(client: Client, largest: int, as_json: bool) -> None:
-    """Show how full the checkpoint store is, and which ended jobs store the most."""
+    """Show how full the checkpoint store is, and which ended jobs and environments store the most."""
     use = client.storage(largest)
     if as_json:
         return output.print_json(use)
@@ -41,6 +43,16 @@ def storage(client: Client, largest: int, as_json: bool) -> None:
                 for job in use.largest
             ),
         )
+    if use.environments:
+        click.echo()
+        output.print_table(
+            [">ENVIRONMENT", "KEPT FOR"], ([size_text(one.stored_bytes), _some(one.jobs)] for one in use.environments)
+        )
+
+
+def _some(jobs: list[str]) -> str:
+    more = f" and {len(jobs) - _NAMED_JOBS} more" if len(jobs) > _NAMED_JOBS else ""
+    return ", ".join(jobs[:_NAMED_JOBS]) + more
 
 
 @click.command()

@@ -30,6 +30,10 @@ class StaleCache(CannotKeepFiles):
     """A host has a cache of the shared folder that cannot be bypassed. Only the operator can turn that off."""
 
 
+class LacksUpload(CannotKeepFiles):
+    """The store lacks something that the job's record names, so the job waits until that is back."""
+
+
 class DiskFull(CannotKeepFiles):
     """Unless `JobDirectory.blames_machine`, in which case the job is rolled back."""
 

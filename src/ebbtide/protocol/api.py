@@ -217,14 +217,22 @@ class Deletion(Struct, frozen=True, omit_defaults=True):
     denial: str | None = None  # why the checkpoint store does not allow that, until an operator mends it
 
 
+class EnvironmentUse(Struct, frozen=True):
+    """A shipped environment in the checkpoint store. It is stored once, and counts in no job's `stored_bytes`."""
+
+    stored_bytes: int
+    jobs: list[str]  # it stays until these have been deleted
+
+
 class StoreUse(Struct, frozen=True, kw_only=True):
     """How full the checkpoint store is."""
 
-    used_bytes: int  # by all jobs
+    used_bytes: int  # by all jobs, with the libraries and environments that they share
     free_bytes: int | None  # None: the store cannot tell, and no capacity is stated
     reserved_bytes: int  # for running jobs. New jobs are refused while less than this is free
     largest: list[JobSummary]  # the ended jobs that store the most
     unfinished_bytes: int = 0  # of writes and uploads that are under way, or whose writer was killed
+    environments: list[EnvironmentUse] = []  # the largest
 
 
 class ScaleStatus(Struct, frozen=True):

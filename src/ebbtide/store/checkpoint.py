@@ -159,17 +159,22 @@ class CheckpointStore(CheckpointReader):
         return f"{self._root}{_FOLDERS['image']}/{iteration:012d}-{attempt}-base"
 
     def sweep_files(self, oldest: Manifest, own_only: bool = False, held: Sequence[CheckpointRef] = ()) -> None:
-        """Deletes earlier streams that the oldest kept checkpoint does not list. No later one lists them.
+        self._delete(self.replaced_streams(oldest, own_only, held))
+
+    def replaced_streams(self, oldest: Manifest, own_only: bool, held: Sequence[CheckpointRef]) -> list[str]:
+        """The keys of earlier streams that the oldest kept checkpoint does not list. No later one lists them.
 
         With `own_only` it spares those of earlier attempts, which a checkpoint that was given up may list.
         """
+        if oldest.format < FIRST_WITH_IMAGES:  # it may have files that it does not list
+            return []
         listed, keys = oldest.streams, self._keys_in(_WRITTEN)
         for ref in held:
             with suppress(DamagedError):  # it was deleted before it was held
                 listed |= self.manifest(ref).streams
         attempts = range(oldest.term if own_only else 0, oldest.term + 1)
         earlier = [key for key in keys if name_of(key)[0] < oldest.iteration and name_of(key)[1] in attempts]
-        self._delete([key for key in earlier if key.rpartition(".")[0] not in listed])
+        return [key for key in earlier if key.rpartition(".")[0] not in listed]
 
     def discard(self, iteration: int, attempt: int) -> None:
         """Deletes the states and manifests of one checkpoint. Its constant data and output stay."""

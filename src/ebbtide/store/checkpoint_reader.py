@@ -5,11 +5,9 @@ object of up to one chunk is stored twice, and a larger one in chunks with parit
 """
 
 import zlib
-from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
-from itertools import chain
 
 import msgspec
 from msgspec import Struct
@@ -18,9 +16,8 @@ from ebbtide.job import values
 from ebbtide.job.output import Emitted
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.job.tiles import ReadBytes, bytes_reader
-from ebbtide.store.blobs import COPY_SUFFIX, Blobs, BlobsError, Buffer, MissingBlobError, Objects
-from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, Span, covering, in_background
-from ebbtide.store.image_index import decode_index
+from ebbtide.store.blobs import BlobsError, Buffer, MissingBlobError, Objects
+from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, covering, in_background
 from ebbtide.store.manifest import FORMAT, Extent, Manifest, OutputIndex, Piece, name_of
 from ebbtide.store.redundancy import (
     DamagedError,
@@ -29,7 +26,6 @@ from ebbtide.store.redundancy import (
     get_unchecked,
     verify,
 )
-from ebbtide.store.trees import spans_of
 
 READ_BYTES = 32 << 20  # adjacent pieces are fetched in one request, up to about this size
 
@@ -130,36 +126,6 @@ class CheckpointReader:
     def records(self, extent: Extent) -> list[Emitted]:
         """What one worker added to a batch of output."""
         return msgspec.msgpack.decode(self.piece(extent), type=list[Emitted])
-
-
-def is_all_there(blobs: Blobs, ref: CheckpointRef, reads: bool = True) -> bool:
-    """Whether the checkpoint's pieces and files have their full lengths, and then, if it `reads` them, are intact."""
-    with suppress(DamagedError):
-        manifest = (reader := CheckpointReader(blobs)).manifest(ref)
-        spans = [extent.span for extent in manifest.extents if extent.span]
-        spans += [span for file in manifest.files for span in file.spans]
-        spans += spans_of(reader.chunks, manifest.trees)
-        images = reader.read([extent for extent in manifest.extents if extent.kind == "image"])
-        spans += {span for image in images for span in decode_index(image.data).spans}
-        plain = [extent for extent in manifest.extents if not extent.span]
-        if _have_full_lengths(blobs, plain, spans):
-            if reads:
-                deque(chain(map(reader.ranges_of, plain), *map(reader.chunks.stream, spans)), 0)
-            return True
-    return False
-
-
-def _have_full_lengths(blobs: Blobs, extents: list[Extent], spans: list[Span]) -> bool:
-    needed = [(extent.key, extent.offset + extent.length) for extent in extents]
-    needed += [chunk for span in spans for chunk in span.objects().items()]
-    sizes = {
-        key: size for folder in {_folder_of(key) for key, _ in needed} for key, size in blobs.sizes(folder).items()
-    }
-    return all(max(sizes.get(key, -1), sizes.get(key + COPY_SUFFIX, -1)) >= size for key, size in needed)
-
-
-def _folder_of(key: str) -> str:
-    return key.rpartition("/")[0] + "/"
 
 
 def _in_chunks(extent: Extent) -> Iterator[tuple[int, int]]:

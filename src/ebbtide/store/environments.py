@@ -82,5 +82,9 @@ def scrub_own(scrub: Scrub, blobs: Blobs, job: str) -> None:
             scrub.streams([read_document(blobs, note.removeprefix(f"jobs/{job}/") + INDEX, Span)])
 
 
+def is_folder_of(owner: str, folder: str) -> bool:
+    return folder == _folder(owner, folder.split("/")[1])
+
+
 def _folder(owner: str, sha256: str) -> str:
     return f"{ENVIRONMENTS}{sha256}/{hashlib.sha256(owner.encode()).hexdigest()[:32]}/"

@@ -12,6 +12,7 @@ from msgspec import structs
 from ebbtide.job.spec import ORIGIN_TERM, CheckpointRef
 from ebbtide.store.blobs import Blobs
 from ebbtide.store.checkpoint_reader import CheckpointReader
+from ebbtide.store.chunks import with_parity
 from ebbtide.store.manifest import FIRST_WITH_IMAGES
 from ebbtide.store.origin import OlderJobError, origin_folder
 from ebbtide.store.redundancy import undoing_writes
@@ -20,6 +21,11 @@ from ebbtide.store.trees import ELSEWHERE, SHARED, SavedTree, copy_entries, with
 
 def folder_of(job: str) -> str:
     return f"jobs/{job}/{origin_folder('files')}"
+
+
+def size_of_files(blobs: Blobs, final: CheckpointRef) -> int:
+    """About how many bytes `copy_files` would store."""
+    return with_parity(sum(tree.size_bytes for tree in CheckpointReader(blobs).manifest(final).trees))
 
 
 def copy_files(blobs: Blobs, final: CheckpointRef, job: str) -> SavedTree:

@@ -41,13 +41,13 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.core.keys import SUBMIT
 from ebbtide.control.core.outbox import Outbox
 from ebbtide.control.core.owner import OWNER, OwnerRecord
+from ebbtide.control.core.stopped_sweeps import unneeded_of
 from ebbtide.control.core.storage import Storage
 from ebbtide.control.core.store_requests import (
     CollectPages,
     DeleteKeys,
     Failed,
     JobToArchive,
-    ListUnneeded,
     Outcome,
     RebuildArchive,
     UpdateArchive,
@@ -175,9 +175,7 @@ class Archiver:
         """Queues an ended job for archiving. That waits while a client reads a checkpoint that it would delete."""
         self.release(job.id)
         self.ended[job.id] = job
-        imageless = tuple(job.work.restorable) if job.work.is_final else ()
-        due_at = max(since + LINGER_S, job.readers.held_until(job.record.keep_from))
-        self.sweeps.add(ListUnneeded(job.full_id, job.record.keep_from, 0, imageless, job.record.term), due_at)
+        self.sweeps.add(unneeded_of(job), max(since + LINGER_S, job.readers.held_until(job.record.keep_from)))
 
     def release(self, job: str) -> None:
         """Stops archiving a job that runs again or is deleted."""

@@ -23,6 +23,11 @@ class SavedWork:
         return self._record.checkpoints[-1] if self._record.checkpoints else self._origin
 
     @property
+    def oldest(self) -> CheckpointRef | None:
+        """Whatever came before this checkpoint, and is not listed by it, may be deleted."""
+        return self._record.checkpoints[0] if self._record.checkpoints else None
+
+    @property
     def saved_iteration(self) -> int:
         return self.resume_point.iteration if self.resume_point else 0
 

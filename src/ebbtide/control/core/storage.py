@@ -6,14 +6,16 @@ from weakref import WeakKeyDictionary
 
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.outbox import Outbox
-from ebbtide.control.core.store_requests import Measure, Outcome, Usage
+from ebbtide.control.core.store_requests import Measure, MeasureShared, Outcome, Usage
 from ebbtide.store.blobs import Space
+from ebbtide.store.shared_use import SharedUse
 
 SPARE_CHECKPOINTS = 2  # of each job that holds or awaits machines, beyond what it stores already
 SPARE_SHARE = 0.05  # of the store, for output, for jobs that have yet to save, and for the archive
 MOST_SPARE_BYTES = 1 << 30
 _ROUND_S = 5.0  # the least time between two rounds over the unfinished jobs
 _REST = 4  # the pause after a listing is this many times its duration, so that measuring cannot keep the store busy
+_SHARED_REST, _LEAST_SHARED_REST_S = 20, 1.0  # likewise for the shared packs, whose listing grows with the jobs
 
 
 class _Total:
@@ -29,11 +31,37 @@ class _Total:
             self._parts[job] = size
 
 
+class SharedPacks:
+    """Measures the libraries and environments that jobs share, whenever a job has taken up or left one."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self.use, self.is_stale = SharedUse(), False
+        self._outbox = outbox
+        self._began_at = self._next_at = -math.inf
+
+    def may_have_shrunk(self) -> None:
+        """A job that may have been the last user of a pack has let go of it."""
+        self.is_stale |= self.use.total_bytes > 0 or self._next_at == math.inf
+
+    def advance(self, now: float) -> None:
+        if self.is_stale and now >= self._next_at:
+            self.is_stale, self._began_at, self._next_at = False, now, math.inf
+            self._outbox.request(MeasureShared())
+
+    def done(self, now: float, outcome: Outcome) -> None:
+        if isinstance(outcome, SharedUse):
+            self.use, self._next_at = outcome, now + max(_SHARED_REST * (now - self._began_at), _LEAST_SHARED_REST_S)
+        else:
+            self.is_stale, self._next_at = True, now + _ROUND_S
+
+
 class Storage:
     """Measures the jobs in memory by listing their objects: one job at a time, and only after it has saved again."""
 
     def __init__(self, outbox: Outbox, jobs: Mapping[str, Job], active: Mapping[str, Job]) -> None:
         self._bytes: WeakKeyDictionary[Job, int] = WeakKeyDictionary()
+        self.shared = SharedPacks(outbox)
+        self._packs: WeakKeyDictionary[Job, int] = WeakKeyDictionary()  # how many each used, when it was measured
         self._stored, self._round = _Total(), _Total()
         self._outbox = outbox
         self._jobs, self._active = jobs, active
@@ -75,6 +103,7 @@ class Storage:
         return self._round.bytes
 
     def advance(self, now: float) -> None:
+        self.shared.advance(now)
         if self._in_flight or now < self._next_at:
             return
         if now >= self._next_round_at:
@@ -92,6 +121,8 @@ class Storage:
         self._next_at = now + min(_REST * (now - began_at), _ROUND_S)
         if isinstance(outcome, Usage):
             self.set_bytes(job, outcome.total_bytes)
+            self.shared.is_stale |= outcome.packs != self._packs.get(job, 0)
+            self._packs[job] = outcome.packs
         else:
             del self._measured[job]
             self._next_at = now + _ROUND_S
@@ -112,4 +143,5 @@ def tightest(reported: Space | None, capacity_gib: float | None, used_bytes: int
 
 
 def _progress(job: Job) -> tuple[object, ...]:
-    return job.record.state, job.record.term, job.record.saved
+    record = job.record
+    return record.state, record.term, record.saved, len(record.edits), record.first_files is None

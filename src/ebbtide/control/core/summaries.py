@@ -4,11 +4,13 @@ from msgspec import structs
 
 from ebbtide.base.continuing import resume_command
 from ebbtide.base.job_ids import plain_id
+from ebbtide.base.text import size_text
 from ebbtide.control.core import backoff
 from ebbtide.control.core.accounts import Accounts
 from ebbtide.control.core.job import Job
 from ebbtide.control.core.storage import Storage
 from ebbtide.protocol import api
+from ebbtide.store.needs import Lack
 
 
 def summary(accounts: Accounts, storage: Storage, now: float, job: Job) -> api.JobSummary:
@@ -124,12 +126,17 @@ def obstacle(job: Job) -> str | None:
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(map(plain_id, record.awaits[:3]))}{more} to complete"
+    if job.lacks_files_of and (needed := job.room.lacks_for_files):
+        files = f"its copy of the files of {job.lacks_files_of}"
+        return f"{files} needs {size_text(needed)} of the checkpoint store; `ebbtide delete` makes room"
     if job.lacks_files_of:
         return f"it waits while the files of {job.lacks_files_of} are copied in the checkpoint store"
     if job.context.store.differs and not job.has_tasks:
         return "it waits, since the records and the checkpoint store are of different times"
-    if job.restarts.awaits_code:
-        return f"it waits for its code to be back in the checkpoint store: {record.last_failure}"
+    if job.restarts.awaits_upload:
+        lack = job.restarts.lack or Lack("its code")
+        way_out = f". If that is lost, `ebbtide resume {job.id}` goes on without it" if lack.edit else ""
+        return f"it waits for {lack.what} to be back in the checkpoint store: {record.last_failure}{way_out}"
     if job.awaits_outside_objects:
         return (
             "it waits, since the checkpoint store has been copied, and may yet lack an earlier release's notes of what "

@@ -1,10 +1,12 @@
 """Gives each job that has `files_from` its copy of the other job's files, as soon as that job has completed.
 
 Only the finished copy is recorded. So a new leader begins again, and what the old one had stored goes with the job.
+A copy waits while it would take the room that is reserved for running jobs.
 """
 
 import asyncio
 import logging
+import time
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 
@@ -17,9 +19,10 @@ from ebbtide.control.core.job import Job
 from ebbtide.control.shell.slicing import Apply
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
-from ebbtide.store.first_files import copy_files, folder_of
+from ebbtide.store.first_files import copy_files, folder_of, size_of_files
 from ebbtide.store.origin import OlderJobError
 from ebbtide.store.redundancy import DamagedError
+from ebbtide.store.trees import SavedTree
 
 _LOOK_EVERY_S = 0.2
 _RETRY_S = 5.0
@@ -50,14 +53,20 @@ class FirstFiles:
     apply: Apply
     threads: Executor
     _copying: dict[str, asyncio.Task[None]] = field(default_factory=dict)  # by the full id of the job that gets it
+    _copying_bytes: int = 0
+    _crowded_until: dict[str, float] = field(
+        default_factory=dict
+    )  # by the full id of a job whose files have not fitted
 
     async def run(self) -> None:
         try:
             while True:
                 for id in [id for id, task in self._copying.items() if task.done()]:
                     self._copying.pop(id).result()
+                self._crowded_until = {id: at for id, at in self._crowded_until.items() if time.monotonic() < at}
                 for job in self.core.dependencies.due_for_files():
-                    if job.full_id not in self._copying and len(self._copying) < _AT_ONCE:
+                    is_due = job.full_id not in self._copying and job.submitted.files_from not in self._crowded_until
+                    if is_due and len(self._copying) < _AT_ONCE:
                         self._copying[job.full_id] = asyncio.create_task(self._copy(job))
                 await asyncio.wait(
                     [*self._copying.values(), asyncio.create_task(asyncio.sleep(_LOOK_EVERY_S))],
@@ -68,7 +77,7 @@ class FirstFiles:
                 task.cancel()
 
     async def _copy(self, job: Job) -> None:
-        loop, outcome, cause = asyncio.get_running_loop(), None, "it has been deleted"
+        outcome, cause = None, "it has been deleted"
         try:
             source = await self._source(job.submitted.files_from or "")
             if source and source.final is None:
@@ -76,7 +85,9 @@ class FirstFiles:
             elif source and not self._may_read(job.owner, source):
                 cause = f"{job.owner} may no longer read that job"
             elif source and source.final:
-                outcome = await loop.run_in_executor(self.threads, copy_files, self.blobs, source.final, job.full_id)
+                size = await asyncio.to_thread(size_of_files, self.blobs, source.final)
+                if (outcome := await self._copy_if_room(job, source.final, size)) is None:
+                    return self._wait_for_room(job, size)
             if self._is_deleted(job):
                 await asyncio.to_thread(lambda: self.blobs.delete(self.blobs.keys(folder_of(job.full_id))))
         except BlobsError:  # whoever else needs the store reports that it is down or full
@@ -88,6 +99,24 @@ class FirstFiles:
             cause = f"the controller failed to copy them: {error!r}"
         taken_from = source.provenance if outcome and source else None
         await self.apply(lambda now: self.core.files_copied(now, job, outcome or cause, taken_from))
+
+    async def _copy_if_room(self, job: Job, final: CheckpointRef, size: int) -> SavedTree | None:
+        """What other copies are storing meanwhile may not show in the store's free space yet."""
+        others_bytes, self._copying_bytes = self._copying_bytes, self._copying_bytes + size
+        try:
+            if others_bytes + size > self.core.spare_bytes(await asyncio.to_thread(self.blobs.space)):
+                return None
+            loop = asyncio.get_running_loop()
+            return await loop.run_in_executor(self.threads, copy_files, self.blobs, final, job.full_id)
+        finally:
+            self._copying_bytes -= size
+
+    def _wait_for_room(self, job: Job, size: int) -> None:
+        """The other jobs that start from the same files wait too, without asking the store."""
+        self._crowded_until[source := job.submitted.files_from or ""] = time.monotonic() + _RETRY_S
+        for other in self.core.dependencies.due_for_files():
+            if other.submitted.files_from == source:
+                other.room.lacks_for_files = size
 
     def _may_read(self, owner: str, source: _Source) -> bool:
         """The right that the submission had may have ended while the job waited."""

@@ -20,11 +20,11 @@ log = logging.getLogger(__name__)
 
 
 class StoppedJobs:
-    """Stores a job again if it has run since, or its owner has changed it."""
+    """Stores a job again whenever its record has been written."""
 
     def __init__(self, core: Controller, catalogue: Catalogue, now: Callable[[], float]) -> None:
         self._core, self._catalogue, self._now = core, catalogue, now
-        self._stored: dict[str, object] = {}  # by full id, the `_version` of each that the store has
+        self._stored: dict[str, int | None] = {}  # by full id, the revision of each that the store has
 
     async def run(self) -> None:
         while True:
@@ -34,19 +34,15 @@ class StoppedJobs:
     async def store(self, with_ended: bool) -> None:
         jobs = [job for job in self._core.jobs.values() if job.is_stopped and (with_ended or not job.ended)]
         self._stored = {job.full_id: self._stored.get(job.full_id) for job in jobs}
-        due = [job for job in jobs if self._stored[job.full_id] != _version(job) and not job.context.store.differs]
+        due = [job for job in jobs if self._stored[job.full_id] != job.revision and not job.context.store.differs]
         for start in range(0, len(due), _AT_ONCE):
             await asyncio.gather(*map(self._store, due[start : start + _AT_ONCE]))
 
     async def _store(self, job: Job) -> None:
-        core, version = self._core, _version(job)
+        core, version = self._core, job.revision
         if core.jobs.get(job.id) is job and job.is_stopped and core.outbox.is_recorded(job.id):
             try:
                 await asyncio.to_thread(self._catalogue.store_stopped, core.archiver.as_stopped(self._now(), job))
                 self._stored[job.full_id] = version
             except BlobsError as error:  # whoever needs the store reports the outage
                 log.debug("the records of job %s cannot be stored beside its data: %s", job.id, error)
-
-
-def _version(job: Job) -> object:
-    return job.record.term, job.record.state, job.record.limits, job.record.awaits, dict(job.shared_with)

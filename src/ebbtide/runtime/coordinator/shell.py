@@ -32,6 +32,7 @@ from ebbtide.store.blobs import BlobsError
 from ebbtide.store.checkpoint import CheckpointStore
 from ebbtide.store.legacy.manifests import with_older_files
 from ebbtide.store.manifest import Manifest, Piece
+from ebbtide.store.redundancy import DamagedError
 from ebbtide.transport.link import Link
 from ebbtide.transport.sockets import address_of
 from ebbtide.transport.uplink import Uplink
@@ -137,13 +138,14 @@ class CoordinatorShell(Shell):
                 self._history.note("sweep", keep_from=action.keep_from)
                 self._delete(lambda store: store.sweep(action.keep_from, order.term, action.held))
                 if oldest := action.oldest:
-                    self._delete(lambda store: store.sweep_files(oldest, action.own_files_only, action.held))
+                    own_only = action.own_files_only
+                    self._delete(lambda store: store.sweep_files(store.manifest(oldest), own_only, action.held))
             case DiscardRolledBack():
                 self._delete(lambda store: store.discard_rolled_back(order.term, action.restored))
 
     def _delete(self, deletion: Callable[[CheckpointStore], None]) -> None:
         def delete(checkpoints: CheckpointStore) -> None:
-            with contextlib.suppress(BlobsError):  # the next sweep takes what this one leaves
+            with contextlib.suppress(BlobsError, DamagedError):  # the next sweep takes what this one leaves
                 deletion(checkpoints)
 
         self._store_io.start(delete)

@@ -82,7 +82,7 @@ def demand(job: Job, now: float) -> Demand | None:
     # A running Python job's workers must all be alike, since they may import a library at any time.
     if stage is not Stage.RUNNING or job.spec.program:
         demand.unused_libraries = job.work.unused_libraries
-    awaits_store = job.restarts.awaits_code or job.restarts.awaits_checkpoint or job.awaits_outside_objects
+    awaits_store = job.restarts.awaits_upload or job.restarts.awaits_checkpoint or job.awaits_outside_objects
     awaits_store |= job.context.store.differs and not job.has_tasks
     return demand.backing_off() if now < job.restarts.retry_at or awaits_store else demand
 

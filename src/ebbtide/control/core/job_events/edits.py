@@ -41,6 +41,12 @@ def record_taken(job: Job, now: float, reported: Mapping[int, Taken]) -> None:
         job.save()
 
 
+def give_up(job: Job, now: float, number: int) -> None:
+    """The store lacks the edit, and the job's owner has said not to wait for it."""
+    record_taken(job, now, {number: Taken(job.record.term, job.record.iteration, is_dropped=True)})
+    job.log.event(now, "resume", f"its owner lets it go on without edit {number}, which is missing")
+
+
 def status(job: Job, number: int) -> EditStatus:
     edit = job.record.edits[number - 1]
     if edit.taken is None:

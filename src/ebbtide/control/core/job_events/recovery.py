@@ -13,6 +13,7 @@ from ebbtide.control.core.store_requests import Failed
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import JobState
 from ebbtide.protocol.control import Blame, Broken, CopyRef, Loss, TaskStatus
+from ebbtide.store.needs import Lack, Needs
 
 _ERROR_CHARS = 16_000  # so that the job's record fits one write
 # A program's rounds end by the clock, so even a hung one ends a few more in each attempt. Those are no progress.
@@ -69,7 +70,7 @@ def report_failure(job: Job, now: float, error: str, loss: Loss | None, lacks_up
     """Fails the job, unless the `loss` is that of an older release's checkpoint. Then the job starts again."""
     record = job.record
     if lacks_upload:
-        _await_code(job, now, error)
+        _await_upload(job, now, error)
         return
     if loss is None or record.restore == job.submitted.origin:
         if job.has_unsaved_copy and job.attempt.phase == "starting" and not record.only_saves:  # so it had no rescue
@@ -112,6 +113,9 @@ def roll_back(job: Job, now: float) -> None:
     for number, task in lost:
         losses.setdefault((task.machine, task.lost), f"task {number} on {task.machine}: {task.lost}")
     cause = "; ".join([broken.cause, *list(losses.values())[:3]])
+    if broken.is_missing and record.first_files and record.restore is None:
+        _await_upload(job, now, cause)
+        return
     if broken.is_missing and record.restore in record.checkpoints and job.may_be_half_copied:
         record.last_failure = cause[:TEXT_CHARS]
         _count_failure(job, now, "machine")
@@ -161,8 +165,19 @@ def fail(job: Job, now: float, error: str) -> None:
 
 
 def end_wait(job: Job) -> None:
-    job.restarts.awaits_code = job.restarts.awaits_checkpoint = False
+    job.restarts.awaits_upload = job.restarts.awaits_checkpoint = False
     job.context.request_pass()
+
+
+def lack_sought(job: Job, needs: Needs, lack: Lack | None) -> None:
+    """The store has been asked for what the job needs: for all of it, or for all but its checkpoint."""
+    is_for_all = needs.checkpoint in job.record.checkpoints or needs.checkpoint == job.work.resume_point
+    if is_for_all and job.is_older_than_store:
+        job.restarts.is_copied = lack is None
+    if job.restarts.awaits_upload and needs.checkpoint is None:
+        job.restarts.lack = lack
+        if lack is None:
+            end_wait(job)
 
 
 def found_without_records(job: Job, now: float, ended: Mapping[str, JobState]) -> None:
@@ -210,13 +225,13 @@ def _fail_after_saving_copy(job: Job, now: float, reason: str, error: str, cause
     _try_again(job, now, cause)
 
 
-def _await_code(job: Job, now: float, cause: str) -> None:
+def _await_upload(job: Job, now: float, cause: str) -> None:
     """The store may be being copied back, so the job waits with no machines until `GivenUpSearch` finds it."""
     _count_failure(job, now, "machine")
     job.record.last_failure = cause[:TEXT_CHARS]
     job.record.rollbacks += job.record.term_began_at is not None
     _try_again(job, now, cause)
-    job.restarts.awaits_code = job.record.stop_cause is None and not job.ended
+    job.restarts.awaits_upload, job.restarts.lack = job.record.stop_cause is None and not job.ended, None
 
 
 def _count_failed_restore(job: Job, now: float, broken: Broken) -> None:

@@ -20,6 +20,7 @@ from ebbtide.control.core.summaries import archived_summary
 from ebbtide.control.shell.call import Call, refusing_store_errors
 from ebbtide.control.shell.slicing import in_slices
 from ebbtide.protocol import api
+from ebbtide.store.environments import is_folder_of
 
 _STATES = frozenset(get_args(api.JobState))
 _LARGEST_SHOWN = 10
@@ -115,7 +116,15 @@ async def store_use(call: Call, count: int) -> api.StoreUse:
         free_bytes=space.free_bytes if space else None,
         reserved_bytes=core.storage.reserve_bytes(space.total_bytes if space else 0),
         largest=sorted(largest, key=lambda job: -(job.stored_bytes or 0))[:count],
+        environments=list(islice(_environments(call), count)),
     )
+
+
+def _environments(call: Call) -> Iterator[api.EnvironmentUse]:
+    """Those that the caller may see, the largest first."""
+    for one in call.core.storage.shared.use.environments:
+        if call.caller.sees_all or is_folder_of(call.caller.name, one.folder):
+            yield api.EnvironmentUse(one.size_bytes, one.jobs)
 
 
 def _shown(call: Call, entries: Iterator[Entry]) -> Iterator[api.JobSummary]:
