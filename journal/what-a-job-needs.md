@@ -1,55 +1,27 @@
-# What a job needs: threads, memory and its own Python
+# One list says what a job needs in the store, and one test says that it is there
 
-## The problem
+**The problem.** Four functions each listed a job's objects by hand, and they disagreed. One knew the code, one the checkpoint, and none the environment, the edits
+or inherited files. One accepted a second copy but no parity. The coordinator deleted by the manifests that it happened to remember. Testers found
+[full stores](bugs/the-store-filled-with-what-no-job-needed.md), [lost edits](bugs/a-confirmed-put-was-lost.md) and [stranded jobs](bugs/one-lost-object-stranded-a-job.md).
 
-With `OMP_NUM_THREADS=3`, a Python job's ranks got one thread. A program kept its three, pinned to one core, and its BLAS had one. Memory was only
-measured, so a rank larger than a slot, or one that grew late, took its neighbours' memory. A Python job could use only the machine's own packages.
+**The rule.** `Needs` (`store/needs.py`) is made from the job's records. Something is there if it can be read, by its second copy or its parity too. Waits and
+warnings use that list. Deletion follows from the recorded checkpoints alone, and any write of a job's record counts as a change.
 
-## Threads and memory
+## Decisions
 
-| Option | Why it lost, or won |
-| --- | --- |
-| Say at submission that threads share one core. | This was built first. It is honest, and gives a hybrid solver nothing. |
-| Widen the ranks' affinity, and count nothing. | They would take cores that other jobs are guaranteed. |
-| Let threads float on a claim above one core a worker. | Weights and pauses assume that a rank uses one core at most. A team of spinning threads also stalls whenever one of them waits for a core. |
-| **A worker of several whole slots.** | The allocator already counted a share of a core for each worker, so a share of 3 needed about twenty changed lines. One number, the *width*, serves threads and memory. |
-
-Its price is that such a job never lends cores, and so saves money only by resizing.
-
-- **Totals are not enough for admission.** Five workers of 3 slots fit in the 16 slots of two machines, and on no two machines. Such a job would be admitted
-  and keep free cores from every job behind it. So admission counts whole workers on each machine.
-- **The width for memory is not known at submission,** since an empty pool has no machine to ask. Until one reports, the job asks for a slot a worker. The width is
-  then worked out before each attempt, and recorded with its tasks. The first machines may so be too few, which costs one more boot.
-- **A rank never sees fewer CPUs than it has threads.** OpenBLAS starts no more threads than its affinity allows, and a sum's bits depend on the number. So a
-  worker that still waits for some of its cores lets its ranks run on all of the machine's.
-- **Ranks with threads are executed, and not forked from the template,** whose library threads a fork would lose.
-- **The command line had set `OPENBLAS_NUM_THREADS=1` for itself,** which every program then inherited as if its owner had chosen it. It now uses OpenBLAS's older
-  name, `GOTO_NUM_THREADS`, which jobs do not inherit.
-- **Processor time is divided by the threads,** but is never less than the first thread's. Otherwise a job on half its workers would seem as fast as at fixed size.
-  Spinning still looks like work, so a job with threads shrinks only if its owner gives `min_workers`.
-
-An OpenMP sum of sines, one rank on two cores of a busy host, in alternating runs:
-
-| | seconds | last digits |
+| question | chosen | what lost |
 | --- | --- | --- |
-| `mpiexec`, two threads | 18.1, 23.7, 22.9 | 020492 |
-| Ebbtide, two threads | 19.6, 27.7, 22.4 | 020492 |
-| Ebbtide, one thread | 37.6 | 02031 |
+| Does the wait for code include the checkpoint? | No: an older checkpoint may do, so that has its own wait. Nor does it include inherited files or edits that the checkpoint already holds. | One list for both would wait for ever for something that no attempt reads. |
+| What ends the wait for an edit that is lost for good? | `resume`, as for a checkpoint. The edit goes only if the store still lacks it at the next look. | Dropping it at once. People also type `resume` just after a copy has ended, when the last look is out of date. |
+| Which errors drop an edit? | A closed list of those that say that it does not suit the job's files, and damage. | A list of passing faults. An unforeseen error would then lose data. |
+| May a new checkpoint depend on parity? | Only for what it inherits, or shares with other jobs. | "Readable" for everything would record a checkpoint with no redundancy left, where saving again gives a whole one. |
+| Who sweeps after the last save? | The controller, 5 s after a suspension or with the archiving, and the next attempt when it begins. | The coordinator alone: it is gone before the save that stops the job is recorded. |
+| How do shared packs count? | One listing of all packs, when a job has taken up or left one. `storage` names each environment's jobs. | Adding a pack to each user's size: an array of 100 would count it 100 times. Listing at every leader's start and every sweep: most of those listings find nothing new. |
+| When does a copy for `--files-from` ask for room? | When it is made. It waits, and `status` says for how much. | At submission, when the size is not known yet. |
 
-The host's noise is larger than the difference between the first two rows. The estimates of the fixed-size time were 18, 21 and 20 s, so they erred towards the deadline.
+The scrub keeps its own walk, since it needs every page's checksum and also covers what no attempt reads, such as old output.
 
-With two ranks on two machines, the same program kept `mpiexec`'s bits through a drain, a killed worker and a shrink. With every job given two threads, and machines
-twice the slots, 200 seeds of the simulation broke no promise and overbooked no machine. That was one trial, and is not among the tests.
+## The cost
 
-## Its own Python
-
-| Option | Why it lost, or won |
-| --- | --- |
-| Ship the environment. | Hundreds of megabytes a job, with absolute paths inside. |
-| Add the machine's Ebbtide to the other interpreter's path. | Its compiled dependencies fit only one Python, and would hide the job's own NumPy. |
-| Use the submitter's interpreter unasked. | A laptop's path is on no machine, and every existing job would lose the machines' check of its arithmetic. |
-| **`--python`, with the same release installed in it.** | It is one path, checked at submission and on the machine. |
-
-A machine's fingerprint describes its own Ebbtide's libraries, and says nothing of this interpreter's. A restored rank brings the libraries that it had mapped,
-but one that starts afresh would silently compute with whatever is installed by then. So a start compares the versions with the submission's, and stops by name.
-A package that is first imported inside a step is compared too, if the job's source names it.
+Each save now reads the oldest manifest and lists the job's streams, in the background. Before, it did so only when it knew that one had been replaced.
+Libraries and environments now count against `store_capacity_gib`, so a store with a stated capacity is full sooner, and truly so.

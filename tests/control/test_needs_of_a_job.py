@@ -83,10 +83,9 @@ def test_a_job_waits_for_an_edit_until_it_is_back_or_its_owner_gives_it_up(world
     away = take_away(world, f"jobs/{job.full_id}/edited/")
     report_lack(world, job.id)
     assert_waits_for(world, job.id, "edit 1")
-    if is_lost:
-        world.commands.resume(world.now, world.key(), job.id)
-    else:
+    if not is_lost:
         world.blobs.objects |= away
+    world.commands.resume(world.now, world.key(), job.id)  # before the controller has looked again
     world.until(lambda: recovered(world, job.id, 2), 120)
     assert edits.status(job, 1).state == ("dropped" if is_lost else "waiting")
 

@@ -6,7 +6,7 @@ from msgspec import structs
 
 from ebbtide.control.core import backoff, store_reach
 from ebbtide.control.core.job import TEXT_CHARS, Job
-from ebbtide.control.core.job_events import allocation, reports, stops
+from ebbtide.control.core.job_events import allocation, edits, reports, stops
 from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.outbox import Adopt
 from ebbtide.control.core.store_requests import Failed
@@ -169,15 +169,17 @@ def end_wait(job: Job) -> None:
     job.context.request_pass()
 
 
-def lack_sought(job: Job, needs: Needs, lack: Lack | None) -> None:
+def lack_sought(job: Job, now: float, needs: Needs, lack: Lack | None) -> None:
     """The store has been asked for what the job needs: for all of it, or for all but its checkpoint."""
     is_for_all = needs.checkpoint in job.record.checkpoints or needs.checkpoint == job.work.resume_point
     if is_for_all and job.is_older_than_store:
         job.restarts.is_copied = lack is None
     if job.restarts.awaits_upload and needs.checkpoint is None:
-        job.restarts.lack = lack
+        job.restarts.lack, forgone, job.restarts.forgone_edit = lack, job.restarts.forgone_edit, None
         if lack is None:
             end_wait(job)
+        elif forgone and lack.edit == forgone:
+            edits.give_up(job, now, forgone)
 
 
 def found_without_records(job: Job, now: float, ended: Mapping[str, JobState]) -> None:

@@ -1,0 +1,14 @@
+# One lost object stranded a job, or kept it from ending
+
+Status: fixed
+
+**Found by** an independent tester (a model), who removed one object at a time.
+
+- Without the first copy of a pack's index, every job of that environment was stranded. Packs were found by that key alone.
+- In a cluster that had once been restored, a lost chunk of inherited files kept every checkpoint from being recorded, though its parity was there.
+- A job that lacked its environment or its inherited files began 10 to 16 attempts a minute on billed machines. It waited only for its bundle, which was whole.
+
+**Fix.** [One list says what a job needs, and one test says that it is there.](../what-a-job-needs.md) `status` names what is missing.
+The wait for a missing checkpoint had the same mistake, and now accepts parity too.
+
+**Tests.** `tests/control/test_needs_of_a_job.py` and `tests/control/test_missing_checkpoint.py`.
