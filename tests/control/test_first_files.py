@@ -13,7 +13,7 @@ async def copy_for_a_follower(world, source):
 
     spec = JobSpec("job", "job.py:Job", {}, 64, Limits(1, 1, 16), "fixed")
     job = world.commands.submissions.submit(world.now, world.key(), spec, "sum", files_from=world.core.jobs[source])
-    await FirstFiles(world.core, None, apply, None)._copy(job)
+    await FirstFiles(world.core, world.blobs, apply, None)._copy(job)
     return world.status(job.id)
 
 
@@ -23,6 +23,16 @@ async def test_no_files_are_taken_from_a_job_that_has_not_completed(world, has_s
     world.until(lambda: bool(world.status(source).saved) == has_saved)
     follower = await copy_for_a_follower(world, source)
     assert follower.state == "cancelled" and follower.reason.endswith("it has not completed")
+
+
+@pytest.mark.parametrize(("is_copied", "state"), [(True, "queued"), (False, "cancelled")])
+async def test_missing_files_are_awaited_if_the_store_may_be_half_copied(world, is_copied, state):
+    world.coordinator(source := world.start()).ends_at = 8
+    world.until(lambda: world.status(source).state == "completed")
+    world.core.store_arrived(world.now + 1 if is_copied else 0.0)
+    follower = await copy_for_a_follower(world, source)
+    assert follower.state == state and "is missing" in follower.reason
+    assert (follower.id in (world.core.warning or "")) == is_copied
 
 
 async def test_an_unforeseen_error_ends_only_that_job(world, monkeypatch):

@@ -90,6 +90,15 @@ def test_a_job_waits_for_an_edit_until_it_is_back_or_its_owner_gives_it_up(world
     assert edits.status(job, 1).state == ("dropped" if is_lost else "waiting")
 
 
+def test_a_job_whose_environment_was_lost_inherits_the_upload_that_it_goes_on_from(world):
+    job = give_code(world, shipping(world, b"software"))
+    take_away(world, "environments/")
+    other = shipping(world, b"software")
+    world.commands.cancel(world.now, world.key(), other)
+    erase(world, other)
+    assert find_lack(world.blobs, needs_of(job, with_checkpoint=False)) is None
+
+
 def test_an_environment_outlasts_the_loss_of_any_one_object(world):
     job = give_code(world, shipping(world, b"software"))
     for key in world.blobs.keys("environments/"):

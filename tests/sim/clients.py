@@ -68,6 +68,7 @@ class Client(Process):
         self.world.judge.jobs[job_id(key)].origin = origin
         spec = self.jobs[job_id(key)] = structs.replace(self.jobs[source], name=key)
         known = SimpleNamespace(id=source, spec=self.jobs[source], record=self.world.judge.jobs[source].record)
+        known.full_id = source
         known.submitted = SimpleNamespace(code_checksum="checksum")
         known.files, known.full_id = FileRules(), source
         known.provenance = Provenance("operator", {}, is_isolated=False, has_others_work=False)

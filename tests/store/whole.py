@@ -7,7 +7,8 @@ from itertools import chain
 from ebbtide.store.blobs import COPY_SUFFIX
 from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import Span
-from ebbtide.store.needs import parts_of_state, sizes_by_listing
+from ebbtide.store.needs import parts_of_state
+from ebbtide.store.presence import sizes_by_listing
 from ebbtide.store.redundancy import DamagedError
 
 

@@ -11,7 +11,8 @@ from ebbtide.store.checkpoint_reader import CheckpointReader
 from ebbtide.store.chunks import Span
 from ebbtide.store.manifest import Extent, Manifest, name_of
 from ebbtide.store.mapped_files import PACKS, users_of
-from ebbtide.store.needs import Part, are_there, parts_of_state
+from ebbtide.store.needs import parts_of_state
+from ebbtide.store.presence import Part, are_there
 from ebbtide.store.printed import by_checkpoint
 from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.scrub import spans_in

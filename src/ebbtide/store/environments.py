@@ -7,6 +7,7 @@ It stays a user until it is deleted, so that a later job finds the pack too.
 """
 
 import hashlib
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from typing import IO
@@ -17,8 +18,9 @@ from ebbtide.store import mapped_files
 from ebbtide.store.blobs import Blobs, Objects
 from ebbtide.store.bundle import FILES_SUFFIX
 from ebbtide.store.chunks import CHUNK_BYTES, ChunkReader, ChunkWriter, Span
-from ebbtide.store.mapped_files import INDEX, OPEN, packs_with
-from ebbtide.store.redundancy import DamagedError, read_document, write_document
+from ebbtide.store.mapped_files import INDEX, OPEN, USERS, packs_with
+from ebbtide.store.presence import are_there, sizes_by_listing
+from ebbtide.store.redundancy import DamagedError, original, read_document, write_document
 from ebbtide.store.scrub import Scrub
 
 ENVIRONMENTS = "environments/"
@@ -59,6 +61,27 @@ def leave(blobs: Blobs, job: str) -> set[str]:
     notes = mapped_files.release(blobs, job, deletes=False, kind=ENVIRONMENTS)
     packs = (note.removeprefix(f"jobs/{job}/") for note in notes)
     return {pack.split("/")[1] for pack in packs if not mapped_files.has_user(blobs, pack)}
+
+
+def borrower(blobs: Blobs, job: str) -> str | None:
+    """Another job with this job's environment, whose own pack is lost. It goes on from this one, so it inherits it."""
+    for note in blobs.keys(f"jobs/{job}/{ENVIRONMENTS}"):
+        sha256, packs_by_user = note.split("/")[3], defaultdict[str, set[str]](set)
+        for entry in blobs.keys(f"{USERS}{ENVIRONMENTS}{sha256}/"):
+            pack, _, user = original(entry).removeprefix(USERS).rpartition("/")
+            packs_by_user[user].add(pack)
+        own = packs_by_user.pop(job, set())
+        others = {pack for packs in packs_by_user.values() for pack in packs} - own
+        lost = {pack for pack in others if not is_there(blobs, pack)}
+        if found := next((user for user, packs in sorted(packs_by_user.items()) if packs <= lost), None):
+            return found
+    return None
+
+
+def is_there(blobs: Blobs, pack: str) -> bool:
+    with suppress(DamagedError):
+        return are_there(ChunkReader(blobs), [read_document(blobs, pack + INDEX, Span)], sizes_by_listing(blobs))
+    return False
 
 
 def packs_of(blobs: Blobs, sha256: str) -> list[str]:

@@ -1,31 +1,23 @@
-"""The one list of what a job needs from the checkpoint store in order to run, and the one test that it is there.
-
-Something *is there* if it can be read: from itself, from its second copy, or by its parity.
-See journal/what-a-job-needs.md.
-"""
+"""The one list of what a job needs from the checkpoint store in order to run. See journal/what-a-job-needs.md."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
-from functools import cache
 
 from msgspec import Struct
 
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store import environments
-from ebbtide.store.blobs import COPY_SUFFIX, Blobs
+from ebbtide.store.blobs import Blobs
 from ebbtide.store.bundle import large_files_of
 from ebbtide.store.checkpoint_reader import CheckpointReader
-from ebbtide.store.chunks import ChunkReader, Span
+from ebbtide.store.chunks import Span
 from ebbtide.store.edits import read_edit
-from ebbtide.store.manifest import Extent, Manifest
-from ebbtide.store.mapped_files import INDEX
-from ebbtide.store.redundancy import DamagedError, read_document
+from ebbtide.store.manifest import Manifest
+from ebbtide.store.presence import Part, are_there, sizes_by_listing
+from ebbtide.store.redundancy import DamagedError
 from ebbtide.store.scrub import spans_in
 from ebbtide.store.trees import SavedTree, spans_of
-
-Part = Extent | Span  # a range of an object that is stored twice, or of a stream that has parity
-Reaches = Callable[[str, int], bool]  # whether the store has the object with this key, with at least so many bytes
 
 
 class Needs(Struct, frozen=True):
@@ -61,7 +53,7 @@ def find_lack(blobs: Blobs, needs: Needs) -> Lack | None:
         return Lack("its code")
     if needs.environment:
         packs = environments.packs_of(blobs, needs.environment)
-        if all(lacks(lambda: [read_document(blobs, pack + INDEX, Span)]) for pack in packs):  # noqa: B023
+        if not any(environments.is_there(blobs, pack) for pack in packs):
             return Lack("its environment")
     tree, ref = needs.first_files, needs.checkpoint
     if tree and lacks(lambda: spans_of(reader.chunks, [tree])):
@@ -95,26 +87,3 @@ def parts_of_state(reader: CheckpointReader, manifest: Manifest) -> Iterator[Par
     yield from (span for extent in manifest.extents for span in spans_in(reader, extent))
     yield from (span for file in manifest.files for span in file.spans)
     yield from spans_of(reader.chunks, manifest.trees)
-
-
-def are_there(reader: ChunkReader, parts: Iterable[Part], reaches: Reaches) -> bool:
-    """Goes by the objects' sizes. It reads only where a chunk is missing, to see whether the parity makes up for it."""
-    for part in parts:
-        if isinstance(part, Extent):
-            end = part.offset + part.length
-            if not (reaches(part.key, end) or reaches(part.key + COPY_SUFFIX, end)):
-                return False
-            continue
-        for in_chunk in part.by_chunk():
-            if not all(reaches(key, size) for key, size in in_chunk.objects().items()):
-                try:
-                    reader.read(in_chunk)
-                except DamagedError:
-                    return False
-    return True
-
-
-def sizes_by_listing(blobs: Blobs) -> Reaches:
-    """Lists each folder once."""
-    sizes_in = cache(blobs.sizes)
-    return lambda key, size: sizes_in(key.rpartition("/")[0] + "/").get(key, -1) >= size

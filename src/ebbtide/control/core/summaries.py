@@ -126,9 +126,12 @@ def obstacle(job: Job) -> str | None:
     if record.awaits:
         more = f" and {len(record.awaits) - 3} more" if len(record.awaits) > 3 else ""
         return f"it waits for {', '.join(map(plain_id, record.awaits[:3]))}{more} to complete"
-    if job.lacks_files_of and (needed := job.room.lacks_for_files):
-        files = f"its copy of the files of {job.lacks_files_of}"
-        return f"{files} needs {size_text(needed)} of the checkpoint store; `ebbtide delete` makes room"
+    if job.lacks_files_of and (wait := job.room.files_wait):
+        files = f"the files of {job.lacks_files_of}"
+        if wait.missing:
+            return f"it waits for {files} to be copied into the checkpoint store: {wait.missing}"
+        needed = size_text(wait.needed_bytes)
+        return f"its copy of {files} needs {needed} of the checkpoint store; `ebbtide delete` makes room"
     if job.lacks_files_of:
         return f"it waits while the files of {job.lacks_files_of} are copied in the checkpoint store"
     if job.context.store.differs and not job.has_tasks:

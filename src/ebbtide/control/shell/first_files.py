@@ -1,7 +1,8 @@
 """Gives each job that has `files_from` its copy of the other job's files, as soon as that job has completed.
 
 Only the finished copy is recorded. So a new leader begins again, and what the old one had stored goes with the job.
-A copy waits while it would take the room that is reserved for running jobs.
+A copy waits while it would take the room that is reserved for running jobs,
+or while a half copied store lacks the files.
 """
 
 import asyncio
@@ -16,6 +17,7 @@ from ebbtide.control.core import records, trust
 from ebbtide.control.core.callers import Right
 from ebbtide.control.core.controller import Controller
 from ebbtide.control.core.job import Job
+from ebbtide.control.core.job_parts import FilesWait
 from ebbtide.control.shell.slicing import Apply
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.store.blobs import Blobs, BlobsError
@@ -54,18 +56,16 @@ class FirstFiles:
     threads: Executor
     _copying: dict[str, asyncio.Task[None]] = field(default_factory=dict)  # by the full id of the job that gets it
     _copying_bytes: int = 0
-    _crowded_until: dict[str, float] = field(
-        default_factory=dict
-    )  # by the full id of a job whose files have not fitted
+    _put_off_until: dict[str, float] = field(default_factory=dict)  # by the full id of a job whose files had to wait
 
     async def run(self) -> None:
         try:
             while True:
                 for id in [id for id, task in self._copying.items() if task.done()]:
                     self._copying.pop(id).result()
-                self._crowded_until = {id: at for id, at in self._crowded_until.items() if time.monotonic() < at}
+                self._put_off_until = {id: at for id, at in self._put_off_until.items() if time.monotonic() < at}
                 for job in self.core.dependencies.due_for_files():
-                    is_due = job.full_id not in self._copying and job.submitted.files_from not in self._crowded_until
+                    is_due = job.full_id not in self._copying and job.submitted.files_from not in self._put_off_until
                     if is_due and len(self._copying) < _AT_ONCE:
                         self._copying[job.full_id] = asyncio.create_task(self._copy(job))
                 await asyncio.wait(
@@ -77,7 +77,7 @@ class FirstFiles:
                 task.cancel()
 
     async def _copy(self, job: Job) -> None:
-        outcome, cause = None, "it has been deleted"
+        outcome, source, cause = None, None, "it has been deleted"
         try:
             source = await self._source(job.submitted.files_from or "")
             if source and source.final is None:
@@ -87,12 +87,15 @@ class FirstFiles:
             elif source and source.final:
                 size = await asyncio.to_thread(size_of_files, self.blobs, source.final)
                 if (outcome := await self._copy_if_room(job, source.final, size)) is None:
-                    return self._wait_for_room(job, size)
+                    return self._put_off(job, FilesWait(needed_bytes=size))
             if self._is_deleted(job):
                 await asyncio.to_thread(lambda: self.blobs.delete(self.blobs.keys(folder_of(job.full_id))))
         except BlobsError:  # whoever else needs the store reports that it is down or full
             return await asyncio.sleep(_RETRY_S)
         except (DamagedError, OlderJobError) as error:
+            may_be_on_its_way = source is None or source.record.saved_at < job.context.store.arrived_at
+            if isinstance(error, DamagedError) and error.is_missing and may_be_on_its_way:
+                return self._put_off(job, FilesWait(missing=str(error)))
             cause = str(error)
         except Exception as error:  # every leader would meet it, so it must end this job and not the term
             log.exception("the files for job %s cannot be copied", job.id)
@@ -111,12 +114,12 @@ class FirstFiles:
         finally:
             self._copying_bytes -= size
 
-    def _wait_for_room(self, job: Job, size: int) -> None:
+    def _put_off(self, job: Job, wait: FilesWait) -> None:
         """The other jobs that start from the same files wait too, without asking the store."""
-        self._crowded_until[source := job.submitted.files_from or ""] = time.monotonic() + _RETRY_S
+        self._put_off_until[source := job.submitted.files_from or ""] = time.monotonic() + _RETRY_S
         for other in self.core.dependencies.due_for_files():
             if other.submitted.files_from == source:
-                other.room.lacks_for_files = size
+                other.room.files_wait = wait
 
     def _may_read(self, owner: str, source: _Source) -> bool:
         """The right that the submission had may have ended while the job waited."""
@@ -135,6 +138,8 @@ class FirstFiles:
             entry = await asyncio.to_thread(catalogue.find, query) if query else None
         except DamagedError as error:  # an update has replaced a page, or else the catalogue is rebuilt
             raise BlobsError(str(error)) from None
+        if not entry and self.core.archiver.record.least_missing:
+            raise DamagedError(f"the records of job {id} are missing", is_missing=True)
         if not entry or entry.full_id != full_id:
             return None
         loaded = records.Loaded((await asyncio.to_thread(catalogue.load, entry)).records)
