@@ -49,7 +49,7 @@ def test_archived_jobs_outlive_their_leader_and_go_only_when_deleted(start_clust
     assert "MiB" in run("list").stdout and "Stored:" in run("status", "done").stdout
     assert [job["name"] for job in json.loads(run("list", "--before", "halted", "--json").stdout)] == ["done"]
     use = client.storage()
-    assert use.used_bytes == sum(job.stored_bytes for job in use.largest) > 0 and use.free_bytes > 0
+    assert use.used_bytes - use.shared_bytes == sum(job.stored_bytes for job in use.largest) > 0 and use.free_bytes > 0
     assert "halted" in run("storage").stdout
 
     longer = client.submit(TALLY, {"iterations": 5}, workers=2, from_job="done")

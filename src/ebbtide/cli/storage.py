@@ -26,6 +26,7 @@ def storage(client: Client, largest: int, as_json: bool) -> None:
     output.print_fields(
         [
             ("Stored", size_text(use.used_bytes)),
+            ("Shared", f"{size_text(use.shared_bytes)} of that, in libraries and environments"),
             (
                 "Unfinished",
                 f"{size_text(use.unfinished_bytes)} in writes and uploads; abandoned ones go within an hour",

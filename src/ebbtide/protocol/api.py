@@ -232,6 +232,7 @@ class StoreUse(Struct, frozen=True, kw_only=True):
     reserved_bytes: int  # for running jobs. New jobs are refused while less than this is free
     largest: list[JobSummary]  # the ended jobs that store the most
     unfinished_bytes: int = 0  # of writes and uploads that are under way, or whose writer was killed
+    shared_bytes: int = 0  # the part of `used_bytes` that is libraries and environments
     environments: list[EnvironmentUse] = []  # the largest
 
 

@@ -116,6 +116,7 @@ async def store_use(call: Call, count: int) -> api.StoreUse:
         free_bytes=space.free_bytes if space else None,
         reserved_bytes=core.storage.reserve_bytes(space.total_bytes if space else 0),
         largest=sorted(largest, key=lambda job: -(job.stored_bytes or 0))[:count],
+        shared_bytes=core.storage.shared.use.total_bytes,
         environments=list(islice(_environments(call), count)),
     )
 
