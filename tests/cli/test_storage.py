@@ -60,7 +60,8 @@ def test_archived_jobs_outlive_their_leader_and_go_only_when_deleted(start_clust
     assert client.wait(longer.id).state == "completed" and client.result(longer.id)["sum"][0] == 5 * 15
     assert "hello" in run("logs", "halted").stdout
     assert [deletion.erased for deletion in client.delete("halted", longer.id)] == [True, True]
-    assert client.jobs() == [] and client.storage().used_bytes == 0
+    assert client.jobs() == [] and (use := client.storage()).used_bytes == use.shared_bytes
+    eventually(lambda: client.storage().used_bytes == 0)  # once the shared packs have been listed again
     cluster.down()
     assert audit(cluster.history).complaints == []
 
