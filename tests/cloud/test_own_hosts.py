@@ -6,6 +6,7 @@ import contextlib
 import pytest
 from msgspec import structs
 
+from ebbtide.base import allowance, control_groups
 from ebbtide.base.service import ServiceError
 from ebbtide.cloud.hosts import choice, host, messages, roster, survey
 from ebbtide.cloud.hosts.messages import host_of
@@ -163,18 +164,33 @@ async def test_neither_token_serves_for_the_other(rack):
         await host.fetch_outline(structs.replace(rack.invitation, token=rack.spec.token), "a")
 
 
-def test_a_host_offers_its_cores_and_not_their_threads_within_its_containers_limits(tmp_path, monkeypatch):
-    files = {f"cpu{cpu}/topology/thread_siblings_list": f"{cpu // 2}" for cpu in range(8)} | {"own": "0::/pod/one\n"}
-    for name, text in (files | {"pod/one/cpu.max": "max 100000\n", "pod/memory.max": "8000\n"}).items():
+@pytest.mark.parametrize("version", [1, 2])
+def test_a_host_offers_its_cores_and_not_their_threads_within_its_containers_limits(tmp_path, monkeypatch, version):
+    files = {f"cpu{cpu}/topology/thread_siblings_list": f"{cpu // 2}" for cpu in range(8)}
+    if version == 1:
+        files |= {"own": f"4:cpu,memory:/{tmp_path.name}/pod/one\n0::/\n", "pod/memory.limit_in_bytes": "8000\n"}
+        files |= {"pod/one/cpu.cfs_quota_us": "-1\n", "pod/one/memory.limit_in_bytes": f"{2**63 - 4096}\n"}
+        files["pod/memory.stat"] = "active_anon 0\ntotal_active_anon 3000\ntotal_inactive_file 5000\n"
+        kind, quota = "cgroup cgroup rw,cpu,memory", {"cpu.cfs_quota_us": "250000\n", "cpu.cfs_period_us": "100000\n"}
+    else:
+        files |= {"own": f"0::/{tmp_path.name}/pod/one\n", "pod/one/cpu.max": "max 100000\n"}
+        files |= {"pod/memory.max": "8000\n", "pod/memory.stat": "inactive_anon 3000\nactive_file 5000\n"}
+        kind, quota = "cgroup2 cgroup2 rw", {"cpu.max": "250000 100000\n"}
+    files["mounts"] = f"1 1 0:1 /{tmp_path.name} {tmp_path} rw - {kind}\n"
+    for name, text in files.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(text)
-    for name, path in {"CPUS": tmp_path, "CGROUPS": tmp_path, "OWN_CGROUP": tmp_path / "own"}.items():
-        monkeypatch.setattr(survey, name, path)
+    monkeypatch.setattr(survey, "CPUS", tmp_path)
+    monkeypatch.setattr(control_groups, "OWN_GROUPS", tmp_path / "own")
+    monkeypatch.setattr(control_groups, "MOUNTS", tmp_path / "mounts")
+    monkeypatch.setattr(allowance, "_recent_memory_limits", allowance._recent_memory_limits.__wrapped__)
+    assert allowance.available_bytes() == 5000
     survey.this_host()
     monkeypatch.setattr("os.sched_getaffinity", lambda pid: set(range(8)))
     assert structs.astuple(survey.measure(None, None))[:2] == (4, 8000)
     assert structs.astuple(survey.measure(1, None))[:2] == (1, 2000)
     assert survey.own_cpus(4, False) == survey.own_cpus(1, True) == [0, 2, 4, 6, 1, 3, 5, 7]
     assert survey.own_cpus(1, False) is survey.own_cpus(9, True) is None
-    (tmp_path / "pod/cpu.max").write_text("250000 100000\n")
+    for name, text in quota.items():
+        (tmp_path / "pod" / name).write_text(text)
     assert survey.measure(None, None).slots == 2

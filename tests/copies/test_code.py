@@ -87,11 +87,11 @@ def test_bad_shards_are_passed_over_and_a_wrong_rank_is_never_given(how, spoiled
         assert group.reads_right(kept, machines[::step])
 
 
-def test_pages_that_the_kernel_has_taken_from_many_keepers_do_not_hide_the_sound_ones():
+def test_many_keepers_that_have_dropped_the_copy_do_not_hide_the_sound_ones():
     group = Group(MOST_SHARDS)
     kept = group.write()
     for keeper in list(group.keepers.values())[:16:2]:
-        keeper.pages[:PAGE_BYTES] = bytes(PAGE_BYTES)
+        keeper.drop_copies()
     assert group.reads_right(kept)
 
 
@@ -104,10 +104,10 @@ def test_only_changed_pages_and_their_parity_are_sent_again():
     assert group.sent == 3 * (1 + 4) and group.reads_right(kept, list(group.keepers)[4:])
 
 
-def test_no_copy_builds_on_parity_that_the_kernel_has_taken():
+def test_no_copy_builds_on_parity_that_was_dropped():
     group = Group(9)
     group.write(1)
-    group.keepers["m8"].pages[:PAGE_BYTES] = bytes(PAGE_BYTES)
+    group.keepers["m8"].drop_copies()
     assert group.reads_right(group.write(2), list(group.keepers)[4:])
 
 

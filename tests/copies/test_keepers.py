@@ -16,7 +16,7 @@ import pytest
 from ebbtide.copies import client, serving
 from ebbtide.copies.client import RemoteKeepers
 from ebbtide.copies.keeper import Get, Put, ranges_of
-from ebbtide.copies.room import ROOM_SHARE, KeeperError, Room
+from ebbtide.copies.room import LEAST_RESERVE_BYTES, ROOM_SHARE, KeeperError, Room
 from ebbtide.copies.serving import MachineKeepers
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.launcher.interface import RankCopy
@@ -40,6 +40,7 @@ from tests.sim.copies import damage
 from tests.sim.tasks import MemoryBlobs
 
 PAGES = 600
+MADV_PAGEOUT = 21
 HOSTS = {"own": "127.0.0.1", "partner": "127.0.0.2"}  # between two addresses, a stream is encrypted
 
 
@@ -229,11 +230,11 @@ def test_an_unheard_coordinator_deletes_nothing_that_its_offered_copy_needs():
     assert [(marker.replaced, marker.offer) for marker in markers] == [(None, None), (None, None), (later, copy)]
 
 
-def test_no_copy_builds_on_a_page_that_the_kernel_has_taken(pool):
+def test_no_copy_builds_on_pages_that_were_dropped(pool):
     pool.write((1, 1))
     for iteration in range(2, 8):
         keeper = pool.machines["own"]._by_job["a"][0]
-        ranges_of(keeper.pages, keeper._held[(1, iteration - 1), 0][0][7:8])[0][:] = bytes(PAGE_BYTES)
+        keeper.drop_copies()
         written = pool.write((1, iteration), recorded=(1, iteration - 1))
         assert pool.read(written, "own").saved.image.pages == pool.pages.tobytes()
 
@@ -261,12 +262,12 @@ def test_a_coded_rank_comes_back_over_sockets_from_data_and_parity(pool):
 
 @pytest.mark.parametrize(
     ("ample", "fresh_s", "available", "is_ample"),
-    [(1.5, 0, 9, False), (2.5, 0, 9, True), (1.5, 1, 9, True), (2.5, 1, 3, False)],
+    [(1.5, 0, 9, False), (2.5, 0, 9, True), (1.5, 1, 9, True), (2.5, 1, 1.5, False)],
 )
 def test_a_replaced_copy_gives_its_memory_back_if_that_is_cheap_or_needed(ample, fresh_s, available, is_ample, pool):
     machine, size = pool.machines["partner"], PAGES * PAGE_BYTES
     keeper, machine.room.ample_bytes = machine._by_job["a"][0], ample * size
-    machine.room._available = lambda: available * size
+    machine.room._available, machine.room._reserve_bytes = lambda: available * size, 0
     machine.room.note_fresh(size, fresh_s)
     for iteration in range(1, 6):
         pool.pages += 1
@@ -307,6 +308,38 @@ def test_late_word_of_a_recorded_copy_costs_the_next_one_nothing(pool):
     assert pool.read(second, "own") == pool.rank and pool.read(first, "own")
 
 
-def test_a_keeper_refuses_a_copy_that_the_kernel_would_take_back_at_once(pool):
-    pool.machines["partner"].room._available = lambda: PAGES * PAGE_BYTES // 2
+def test_a_copy_stays_though_the_kernel_reclaims_what_it_can(pool):
+    """As it does when a large file is read. Without this advice, a test would have to fill the machine's page cache."""
+    written = pool.write((1, 1))
+    pool.machines["own"]._by_job["a"][0]._memory.madvise(MADV_PAGEOUT)
+    assert pool.read(written, "own") == pool.rank and not pool.machines["own"].dropped
+
+
+def test_a_shortage_takes_spare_memory_first_and_then_the_copy_and_is_told(pool):
+    machine, size = pool.machines["partner"], PAGES * PAGE_BYTES
+    room, keeper = machine.room, machine._by_job["a"][0]
+    room.ample_bytes = 9 * size
+    pool.write((1, 1))
+    pool.pages += 1
+    written = pool.write((1, 2), (1, 1))
+    keeper.follow((1, 2))
+    assert room.used_bytes == 2 * size
+    room._available = lambda: LEAST_RESERVE_BYTES + size - room.used_bytes
+    eventually(lambda: room.used_bytes == size)
+    assert pool.read(written, "partner") == pool.rank and not machine.dropped
+    room._available = lambda: LEAST_RESERVE_BYTES - room.used_bytes
+    eventually(lambda: room.used_bytes == 0)
+    assert machine.dropped == {"a": (1, 2)} and not np.frombuffer(keeper.pages, np.uint8).any()
+    with pytest.raises(DamagedError, match="ran short of memory"):
+        pool.read(written, "partner")
+
+
+def test_a_rank_that_is_arriving_when_its_copy_is_dropped_is_refused(pool):
+    keeper, hashes = pool.machines["own"]._by_job["a"][0], bytes(range(160))
+    with pytest.raises(KeeperError, match="dropped"), keeper.receiving(Put((1, 1), 0, 1, None, hashes, b"")):
+        keeper.drop_copies()
+
+
+def test_a_keeper_refuses_a_copy_that_it_would_have_to_drop_at_once(pool):
+    pool.machines["partner"].room._available = lambda: LEAST_RESERVE_BYTES + PAGES * PAGE_BYTES
     assert pool.write((1, 1)).refusals == {"partner": "its programs leave too little memory for copies"}

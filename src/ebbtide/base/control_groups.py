@@ -18,6 +18,7 @@ import time
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from ebbtide.base.mounts import MOUNTS
 
@@ -28,22 +29,34 @@ USUAL_WEIGHT, LARGEST_WEIGHT = 100, 10_000  # as v2 counts; the first is that of
 _SHARES_A_WEIGHT = 1024 / USUAL_WEIGHT  # as v1 counts
 
 
-def own_group() -> Path | None:
-    """The folder of this process's group for processor time, if it may make groups there."""
-    if os.environ.get(OFF_VARIABLE):
-        return None
+class Group(NamedTuple):
+    folder: Path
+    mounted_at: Path  # the folder of the highest group that this process can see
+
+
+def find_group(controller: str) -> Group | None:
+    """This process's group in the v1 hierarchy that has the controller, or else in that of v2."""
     with suppress(OSError):
         rows = (line.split(":", 2) for line in OWN_GROUPS.read_text().splitlines())
-        places = {controller: place for _, controllers, place in rows for controller in controllers.split(",")}
-        is_v1 = "cpu" in places
+        places = {name: place for _, names, place in rows for name in names.split(",")}
+        is_v1 = controller in places
+        place = Path(places.get(controller if is_v1 else "", ""))
+        is_inside = ".." not in place.parts  # of this process's cgroup namespace
         for line in MOUNTS.read_text(errors="replace").splitlines():
             (*_, root, mounted_at), (kind, *_, options) = line.split()[:5], line.partition(" - ")[2].split()
-            is_wanted = kind == "cgroup" and "cpu" in options.split(",") if is_v1 else kind == "cgroup2"
-            if is_wanted and (place := Path(places.get("cpu" if is_v1 else "", ""))).is_relative_to(root):
-                folder = mounted_at / place.relative_to(root)
-                has_cpu = is_v1 or "cpu" in (folder / "cgroup.controllers").read_text().split()
-                is_inside = ".." not in place.parts  # of this process's cgroup namespace
-                return folder if has_cpu and is_inside and os.access(folder / "cgroup.procs", os.W_OK) else None
+            is_wanted = kind == "cgroup" and controller in options.split(",") if is_v1 else kind == "cgroup2"
+            if is_wanted and is_inside and place.is_relative_to(root):
+                return Group(mounted_at / place.relative_to(root), Path(mounted_at))
+    return None
+
+
+def own_group() -> Path | None:
+    """The folder of this process's group for processor time, if it may make groups there."""
+    if os.environ.get(OFF_VARIABLE) or not (group := find_group("cpu")):
+        return None
+    with suppress(OSError):
+        has_cpu = not _is_v2(group.folder) or "cpu" in (group.folder / "cgroup.controllers").read_text().split()
+        return group.folder if has_cpu and os.access(group.folder / "cgroup.procs", os.W_OK) else None
     return None
 
 

@@ -5,6 +5,7 @@ may lose any of it at any time. So readers trust only the checksums in the copy'
 
     keeper    what one keeper holds and when it lets go
     room      the memory that a machine's keepers share
+    shortage  gives that memory to the machine's programs when they need it
     code      cuts a rank into shards with a Reed-Solomon code, and rebuilds it
     serving   the agent's end of the connections
     client    a worker's end

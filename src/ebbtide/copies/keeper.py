@@ -21,9 +21,9 @@ from ebbtide.store.images import first_equal, runs_of
 CHECK_EVERY = 61  # each copy checks one in this many of the pages that it may build on, and the next checks others
 PARITY_MARK = np.uint64(0xFFFF)  # set in the second half of a name that is not its page's hash
 ZEROS = hash_pages(memoryview(bytes(PAGE_BYTES)), np.arange(1))[0]  # the name of a page of zeros
-_PROBED_WORDS = range(0, PAGE_BYTES // 8, 73)
-_PAGES_AT_ONCE = 256  # that are read whole, or given back to the kernel
+_PAGES_AT_ONCE = 256  # that are given back to the kernel
 _SLOTS_A_HUGE_PAGE = 512
+_DROPPED = "it ran short of memory, and has dropped that copy"
 _NO_SLOTS = np.zeros(0, np.intp)
 
 Stamp = tuple[int, int]  # names a copy: its attempt, and its iteration
@@ -83,7 +83,6 @@ class Keeper:
         most_slots = room.most_bytes // PAGE_BYTES + 1
         self._memory = mmap.mmap(-1, most_slots * PAGE_BYTES, mmap.MAP_PRIVATE)
         self.pages, self._hashes = memoryview(self._memory), np.zeros(most_slots, HASH)
-        self._came_as_zeros = np.zeros(most_slots, bool)  # by slot
         self._advise(mmap.MADV_HUGEPAGE, 0, most_slots)
         self._has_memory = np.zeros(0, bool)  # by slot. No later one has any
         self._free = _NO_SLOTS  # those with memory come first
@@ -93,6 +92,7 @@ class Keeper:
         self._of_recorded: _Index | None = None
         self._of_task: dict[int, _Index] = {}  # the last rank that each worker has given to the newest copy
         self._is_closed = False
+        self.dropped: Stamp | None = None  # a shortage has taken this copy, and all older ones
         self._was_short = False  # of memory, when a copy was last recorded
 
     @property
@@ -100,12 +100,15 @@ class Keeper:
         """Whether it has given memory back, and will again. The worker then gives back its own."""
         return self._was_short and self.room.is_short
 
+    @property
+    def used_bytes(self) -> int:
+        return int(np.count_nonzero(self._has_memory)) * PAGE_BYTES
+
     def get(self, wanted: Get) -> tuple[list[memoryview], bytes]:
         """Returns the pages and the tail."""
         if (found := self._held.get((wanted.stamp, wanted.rank))) is None or len(found[0]) != wanted.pages:
-            raise KeeperError("it does not have that copy")
-        if self._has_lost_pages(found[0]):
-            raise KeeperError("it ran short of memory, and has lost a part of that copy")
+            was_dropped = self.dropped and wanted.stamp <= self.dropped
+            raise KeeperError(_DROPPED if was_dropped else "it does not have that copy")
         return ranges_of(self.pages, found[0]), found[1]
 
     @contextmanager
@@ -119,10 +122,6 @@ class Keeper:
             self._arriving.add(arrival)
         try:
             yield arrival
-            self._came_as_zeros[arrival.slots] = False
-            self._came_as_zeros[self._with_zeros(arrival.slots)] = True
-            if len(arrival.slots):  # the kernel takes such pages back rather than run out of memory
-                self._advise(mmap.MADV_FREE, int(arrival.slots[0]), int(arrival.slots[-1]) + 1)
             with self._lock:
                 self._check_wanted(put)
                 self._held[put.stamp, put.rank] = slots, put.tail
@@ -131,6 +130,7 @@ class Keeper:
         finally:
             with self._lock:
                 self._arriving.remove(arrival)
+                self.room.note_arrived(len(arrival.fresh) * PAGE_BYTES)
 
     def follow(self, recorded: Stamp) -> None:
         """The controller has recorded this copy, so no rollback will need an older one."""
@@ -141,6 +141,18 @@ class Keeper:
                 if self._was_short:
                     self._give_back(self._free)
 
+    def give_back_spare(self) -> None:
+        """Gives back the memory that no copy lies in."""
+        with self._lock:
+            self._give_back(self._free, shortest=1)
+
+    def drop_copies(self) -> None:
+        """Gives back all memory, but that of ranks which are just arriving. The next copy is welcome again."""
+        with self._lock:
+            self.dropped = self._newest
+            self._keep_only(None)
+            self._give_back(self._free, shortest=1)
+
     def close(self) -> None:
         with self._lock:
             self._is_closed, self._held = True, {}
@@ -149,6 +161,8 @@ class Keeper:
     def _check_wanted(self, put: Put) -> None:
         if self._is_closed or put.stamp < self._newest:
             raise KeeperError("the job has gone past that copy")
+        if put.stamp == self.dropped:  # its earlier ranks are gone, and so are the pages that this one builds on
+            raise KeeperError(_DROPPED)
 
     def _begin_copy(self, stamp: Stamp, recorded: Stamp | None) -> None:
         kept = self._keep_only(recorded)
@@ -179,20 +193,7 @@ class Keeper:
         """Damage would otherwise pass from copy to copy."""
         sample = slots[np.random.default_rng(iteration).integers(min(CHECK_EVERY, len(slots))) :: CHECK_EVERY]
         sample = sample[_halves(self._hashes)[sample, 1] & PARITY_MARK != PARITY_MARK]
-        has_its_hashes = hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes()
-        return has_its_hashes and not self._has_lost_pages(slots)
-
-    def _has_lost_pages(self, slots: Numbers) -> bool:
-        """A page that the kernel has taken back reads as zeros. So may a right one, even of parity, as it came."""
-        return bool(len(self._with_zeros(slots[~self._came_as_zeros[slots]])))
-
-    def _with_zeros(self, slots: Numbers) -> Numbers:
-        """Those of the slots that hold nothing but zeros. A few words rule out most, which are then not read whole."""
-        words = np.frombuffer(self.pages, np.uint64).reshape(-1, PAGE_BYTES // 8)
-        for word in _PROBED_WORDS:
-            slots = slots[words[slots, word] == 0]
-        some = (slots[first:][:_PAGES_AT_ONCE] for first in range(0, len(slots), _PAGES_AT_ONCE))
-        return np.concatenate([_NO_SLOTS, *(chosen[~words[chosen].any(axis=1)] for chosen in some)])
+        return bool(hash_pages(self.pages, sample).tobytes() == self._hashes[sample].tobytes())
 
     def _find_slots(self, put: Put) -> tuple[Numbers, Arrival]:
         hashes = np.frombuffer(put.hashes, HASH)

@@ -8,11 +8,12 @@ from functools import partial
 
 import msgspec
 import numpy as np
-import psutil
 
+from ebbtide.base import allowance
 from ebbtide.copies.client import END, STALL_S, Reply, target_name
 from ebbtide.copies.keeper import Arrival, Get, Keeper, Put, Stamp, ranges_of
-from ebbtide.copies.room import AMPLE_SHARE, ROOM_SHARE, KeeperError, Room
+from ebbtide.copies.room import AMPLE_SHARE, LEAST_RESERVE_BYTES, RESERVE_SHARE, ROOM_SHARE, KeeperError, Room
+from ebbtide.copies.shortage import ShortageWatch
 from ebbtide.snapshot.image import PAGE_BYTES
 from ebbtide.snapshot.pages import read_buffer
 from ebbtide.transport.bulk import StreamListener
@@ -33,7 +34,10 @@ class MachineKeepers:
         self, machine: str, host: str, network: Network, memory_bytes: int, pid_of: Callable[[str, int], int]
     ) -> None:
         """`pid_of` gives the process of a job's task, or 0 if that is not on this machine. Any thread may call it."""
-        self.room = Room(int(ROOM_SHARE * memory_bytes), AMPLE_SHARE * memory_bytes, _available_bytes)
+        reserve_bytes = max(RESERVE_SHARE * min(memory_bytes, allowance.memory_bytes()), LEAST_RESERVE_BYTES)
+        most_bytes, ample_bytes = int(ROOM_SHARE * memory_bytes), AMPLE_SHARE * memory_bytes
+        self.room = Room(most_bytes, ample_bytes, allowance.available_bytes, reserve_bytes)
+        self._watch = ShortageWatch(self.room)
         self._pid_of = pid_of
         self._target, self._host, self._network = target_name(machine), host, network
         self._by_job: dict[str, tuple[Keeper, StreamListener]] = {}
@@ -41,6 +45,11 @@ class MachineKeepers:
     @property
     def ports(self) -> dict[str, int]:
         return {job: listener.port for job, (_, listener) in self._by_job.items()}
+
+    @property
+    def dropped(self) -> dict[str, Stamp]:
+        """By job, the newest copy that a shortage has taken."""
+        return {job: keeper.dropped for job, (keeper, _) in self._by_job.items() if keeper.dropped}
 
     def follow(self, jobs: Collection[str], identities: Mapping[str, Identity]) -> None:
         """Keeps the copies of exactly these jobs."""
@@ -53,14 +62,11 @@ class MachineKeepers:
                 serve = partial(_serve, keeper := Keeper(self.room), partial(self._pid_of, job))
                 listener = StreamListener(self._host, identities[job], self._network, self._target, serve, 2 * STALL_S)
                 self._by_job[job] = keeper, listener
+        self._watch.follow([keeper for keeper, _ in self._by_job.values()])
 
     def note_recorded(self, job: str, recorded: Stamp) -> None:
         if job in self._by_job:
             threading.Thread(target=self._by_job[job][0].follow, args=[recorded], name="free-copy", daemon=True).start()
-
-
-def _available_bytes() -> int:
-    return psutil.virtual_memory().available
 
 
 def _serve(keeper: Keeper, pid_of: Callable[[int], int], stream: Stream) -> None:

@@ -87,7 +87,7 @@ MUTANTS = [
     ),
     mutant(
         "damage-inherited",
-        "No copy is built on pages that the kernel has taken back",
+        "No copy is built on damaged pages",
         KEEPERS + "damage_does_not_pass_from_one_copy_to_the_next",
         (KEEPER, " and self._seems_intact(kept, stamp[1])", ""),
     ),
@@ -116,10 +116,10 @@ MUTANTS = [
         ("copies/code.py", "np.array([shard, 0], np.uint64)", "np.array([0, 0], np.uint64)"),
     ),
     mutant(
-        "lost-parity-inherited",
-        "No copy is built on parity that the kernel has taken back",
-        CODE + "no_copy_builds_on_parity_that_the_kernel_has_taken",
-        (KEEPER, "has_its_hashes and not self._has_lost_pages(slots)", "has_its_hashes"),
+        "dropped-copy-continued",
+        "A keeper takes no more ranks of a copy that it has dropped",
+        KEEPERS + "a_rank_that_is_arriving_when_its_copy_is_dropped_is_refused",
+        (KEEPER, "if put.stamp == self.dropped:", "if False:"),
     ),
     mutant(
         "last-spare-released",

@@ -1,13 +1,11 @@
 """What this host has, and what it cannot do."""
 
-import math
 import os
 from collections.abc import Iterator, Mapping
-from contextlib import suppress
 from importlib import metadata
 from pathlib import Path
 
-from ebbtide.base import control_groups
+from ebbtide.base import allowance, control_groups
 from ebbtide.base.linux import file_limit
 from ebbtide.cloud.hosts.messages import MOST_SLOTS, Outline, Traits
 from ebbtide.snapshot import fence, procfs
@@ -17,16 +15,13 @@ from ebbtide.store.blobs import MARKS
 from ebbtide.transport import handshake
 
 CPUS = Path("/sys/devices/system/cpu")
-CGROUPS, OWN_CGROUP = Path("/sys/fs/cgroup"), Path("/proc/self/cgroup")
 LEAST_OPEN_FILES = 1024
 
 
 def measure(slots: int | None, memory_bytes: int | None) -> Traits:
     """By default a host offers every core that this process may use, and as large a part of its memory."""
-    cores = min(
-        len(_threads_by_core()), *(max(1, math.floor(quota)) for quota in _cgroup_limits("cpu.max")), MOST_SLOTS
-    )
-    memory = min([os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE"), *_cgroup_limits("memory.max")])
+    cores = max(1, int(min(len(_threads_by_core()), allowance.most_cores(), MOST_SLOTS)))
+    memory = allowance.memory_bytes()
     slots, host = slots or cores, this_host()
     return Traits(
         slots=slots,
@@ -87,12 +82,3 @@ def _threads_by_core() -> list[list[int]]:
         siblings = CPUS / f"cpu{cpu}/topology/thread_siblings_list"
         cores.setdefault(siblings.read_text() if siblings.exists() else str(cpu), []).append(cpu)
     return list(cores.values())
-
-
-def _cgroup_limits(file: str) -> Iterator[float]:
-    """The limits that a container or a systemd unit sets on this process: a number, or a quota and its period."""
-    own = Path(OWN_CGROUP.read_text().rpartition("::/")[2].strip())
-    for group in (own, *own.parents):
-        with suppress(OSError, ValueError):  # the file is missing, or says "max"
-            amount, _, period = (CGROUPS / group / file).read_text().partition(" ")
-            yield int(amount) / int(period or 1)

@@ -14,6 +14,7 @@ from collections.abc import Callable, Mapping
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 
+from ebbtide.base import allowance
 from ebbtide.base.service import ServiceError, run_service
 from ebbtide.cloud.agent_process import POWERED_OFF, AgentProcess
 from ebbtide.cloud.provider import CloudError
@@ -82,7 +83,8 @@ def own_memory_bytes(given: Mapping[str, str]) -> int:
     cpus = int(given["SLURM_CPUS_ON_NODE"])
     if mebibytes := int(given.get("SLURM_MEM_PER_NODE", 0)) or int(given.get("SLURM_MEM_PER_CPU", 0)) * cpus:
         return mebibytes << 20
-    return int(os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * min(cpus / (os.cpu_count() or 1), 1))
+    share = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") * cpus / (os.cpu_count() or 1)
+    return min(int(share), allowance.memory_bytes())
 
 
 async def _own_address(controllers: list[str], commands: Commands) -> str:
