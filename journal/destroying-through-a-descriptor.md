@@ -30,3 +30,15 @@ fail where a relative one works, below a folder that is being renamed. So these 
 That thread may since have entered `vfork`, where it cannot stop until its child has been served, so the tracer would have waited for ever. Any later stop now ends the claim.
 
 A thread that closes a descriptor while another still writes to it is not covered. Such a program writes to a file of chance under `mpiexec` too.
+
+## Cost
+
+Microseconds a call, as the median of 600 in a rank with a real journal on ext4, in three runs each. The host had a load of 52 on 32 cores, and the noise is larger than all differences but the last.
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| Open a new file with `O_TRUNC`, and close it | 720, 648, 705 | 1010, 727, 698 |
+| The same for a file that is there | 382, 322, 335 | 303, 305, 415 |
+| The same through a link | 427, 347, 308 | 356, 357, 453 |
+| `pwrite` | 359, 287, 309 | 194, 319, 348 |
+| `dup2` | 1, 1, 1 | 43, 79, 82 |

@@ -33,3 +33,14 @@ Older images have no bytes. They keep the old rule for files that are open only 
 | **Refuse the save while the lock is held** | Chosen, as CRIU does by default. A shared lock on a hashed input passes, since HDF5 takes one and the hash shows any change. |
 
 The cost is that `flock L ./solver` inside a job is never saved. `status` and an attached `ebbtide run` say so at the first refused save. CP2K's libxsmm locks `/tmp/.libxsmm.*` for life, only to choose who prints statistics, so that one lock is left out of images.
+
+## Cost
+
+Freezing and copying a small Python rank that has one outside file open, in ms, as the median of nine in three runs each. The host had a load of 52 on 32 cores.
+
+| the file | 0.6.0 | now |
+| --- | --- | --- |
+| Empty | 12.3, 12.5, 12.1 | 13.0, 11.8, 11.4 |
+| 16 MiB, the most that is carried | 11.1, 11.0, 9.7 | 31.2, 28.4, 24.1 |
+
+Each rank that holds a common log carries it, so a wide job's checkpoint can grow by up to 16 MiB a rank.
