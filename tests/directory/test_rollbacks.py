@@ -178,7 +178,13 @@ def test_a_full_disk_is_named_and_costs_no_saved_file(tmp_path):
     job.save()
     job.ranks[0].append("log", b"a line")
     disk.fill()
-    for act in (lambda: job.ranks[0].overwrite("field", b"x"), job.save, job.restart):
+
+    def restart_with_no_old_tree_to_give_up():
+        remove_tree(job.ranks[0].files.job_folder)
+        disk.fill()
+        job.restart()
+
+    for act in (lambda: job.ranks[0].overwrite("field", b"x"), job.save, restart_with_no_old_tree_to_give_up):
         with pytest.raises(CannotKeepFiles, match=r"the disk that holds .* is full"):
             act()
     disk.clear()

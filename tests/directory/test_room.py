@@ -40,6 +40,16 @@ def test_a_sparse_file_that_is_larger_than_the_disk_is_renamed_moved_and_restore
         assert job.ranks[0].read("done") == bytes(20 * MIB) + b"data".ljust(20 * MIB, b"\0")
 
 
+@may_mount
+def test_a_job_whose_files_take_over_half_the_disk_is_rolled_back(tmp_path):
+    SmallDisk(tmp_path / "shared", 16)
+    job, field = Job(tmp_path), random.Random(0).randbytes(10 * MIB)
+    job.ranks[0].write("field", field)
+    job.save()
+    job.restart()
+    assert job.ranks[1].read("field") == field
+
+
 @pytest.mark.parametrize("mode", ["shared", "private"])
 def test_a_restore_keeps_a_files_group_a_pipes_mode_and_a_time_of_0(tmp_path, mode):
     group = 4321 if os.geteuid() == 0 else max(os.getgroups(), default=os.getegid())
