@@ -177,6 +177,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [The stages of a copy, a first checkpoint, a start and an end](costs-of-copies.md)
 - [Bulk data, and damage](bulk-data.md)
 - [Scrubbing the checkpoint store](scrubbing.md)
+- [One list says what a job needs in the store](what-a-job-needs.md)
 - [Keeping all that a job prints](whole-log.md)
 - [Four ways in which 0.3.0 lost data](lost-data.md)
 - [A full disk](full-disk.md)
