@@ -32,6 +32,7 @@ _SHARES_A_WEIGHT = 1024 / USUAL_WEIGHT  # as v1 counts
 class Group(NamedTuple):
     folder: Path
     mounted_at: Path  # the folder of the highest group that this process can see
+    is_v1: bool
 
 
 def find_group(controller: str) -> Group | None:
@@ -46,7 +47,7 @@ def find_group(controller: str) -> Group | None:
             (*_, root, mounted_at), (kind, *_, options) = line.split()[:5], line.partition(" - ")[2].split()
             is_wanted = kind == "cgroup" and controller in options.split(",") if is_v1 else kind == "cgroup2"
             if is_wanted and is_inside and place.is_relative_to(root):
-                return Group(mounted_at / place.relative_to(root), Path(mounted_at))
+                return Group(mounted_at / place.relative_to(root), Path(mounted_at), is_v1)
     return None
 
 
@@ -55,7 +56,7 @@ def own_group() -> Path | None:
     if os.environ.get(OFF_VARIABLE) or not (group := find_group("cpu")):
         return None
     with suppress(OSError):
-        has_cpu = not _is_v2(group.folder) or "cpu" in (group.folder / "cgroup.controllers").read_text().split()
+        has_cpu = group.is_v1 or "cpu" in (group.folder / "cgroup.controllers").read_text().split()
         return group.folder if has_cpu and os.access(group.folder / "cgroup.procs", os.W_OK) else None
     return None
 

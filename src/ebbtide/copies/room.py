@@ -58,8 +58,8 @@ class Room:
         """Leaves half as much again as the reserve, or the least growth of a program would cost the copy."""
         with self._lock:
             is_full = more_bytes and self.used_bytes + more_bytes > self.most_bytes
-            wanted_bytes = self._arriving_bytes + more_bytes + self._reserve_bytes / 2
-            if is_full or (more_bytes and wanted_bytes > self.spare_bytes):
+            wanted_bytes = self._arriving_bytes + more_bytes + self._reserve_bytes / 2 if more_bytes else 0
+            if is_full or wanted_bytes >= self.spare_bytes:
                 self._has_refused, full = True, f"its room for copies, {self.most_bytes >> 20} MiB, is full"
                 raise KeeperError(full if is_full else "its programs leave too little memory for copies")
             self.used_bytes += more_bytes
