@@ -167,7 +167,7 @@ def test_a_ranks_own_work_stays_its_own_in_a_job_that_goes_on_from_it(chain):
     assert saved(chain.submit(continues=True)) == CHANGED
 
 
-@pytest.mark.parametrize("continues", [True])
+@pytest.mark.parametrize("continues", [False, True])
 @pytest.mark.parametrize("mode", ["shared", "private"])
 def test_an_edit_is_handed_on_only_as_far_as_the_job_has_made_it_its_own(chain, mode, continues):
     (chain.folder / "control").write_bytes(b"endTime")

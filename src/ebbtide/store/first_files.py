@@ -16,7 +16,7 @@ from ebbtide.store.chunks import with_parity
 from ebbtide.store.manifest import FIRST_WITH_IMAGES
 from ebbtide.store.origin import OlderJobError, origin_folder
 from ebbtide.store.redundancy import undoing_writes
-from ebbtide.store.trees import ELSEWHERE, SHARED, SavedTree, copy_entries, with_parts_named
+from ebbtide.store.trees import ELSEWHERE, SHARED, SavedTree, copy_entries, is_result, with_parts_named, work_in
 
 
 def folder_of(job: str) -> str:
@@ -34,9 +34,10 @@ def copy_files(blobs: Blobs, final: CheckpointRef, job: str) -> SavedTree:
     if manifest.format < FIRST_WITH_IMAGES:
         raise OlderJobError("an earlier release saved it, so its files can only be fetched")
     trees, inodes = [tree for tree in manifest.trees if tree.rank != ELSEWHERE], dict[tuple[int, int], int]()
+    listings = {tree.rank: list(filter(is_result, work_in(tree.entries(reader.chunks)))) for tree in trees}
     entries = [
         structs.replace(entry, path=path, inode=inodes.setdefault((rank, entry.inode), len(inodes) + 1))
-        for path, rank, entry in with_parts_named({tree.rank: tree.results(reader.chunks) for tree in trees})
+        for path, rank, entry in with_parts_named(listings)
     ]
     key, empty = (
         folder_of(job) + secrets.token_hex(8),
