@@ -11,6 +11,7 @@ from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.control.core.owner import OWNER, OwnerRecord
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.control.core.store_requests import Failed, RebuildArchive, UpdateArchive
+from ebbtide.control.shell.later_versions import take_later_versions
 from ebbtide.control.shell.stopped_jobs import StoppedJobs
 from ebbtide.control.store_io import perform
 from ebbtide.protocol.api import LogLine
@@ -368,3 +369,118 @@ def test_a_deleted_job_in_an_older_store_does_not_stand_for_one_that_is_missing(
         world.blobs.objects = tuesday
         lose_catalogue(world)
         assert listed(world) == [new] and not world.core.archiver.record.sought
+
+
+def complete_again(world, job):
+    resume(world, job)
+    world.until(lambda: world.status(job).state == "running")
+    world.coordinator(job).ends_at = world.status(job).iteration + 20
+    archive(world, job)
+
+
+def go_back_to(world, first_pass):
+    """Returns the whole store. The cluster has come up on an older copy of it, and has looked at that twice."""
+    whole, world.blobs.objects = world.blobs.objects, dict(first_pass)
+    lose_catalogue(world)
+    world.run(20)
+    return whole
+
+
+@pytest.mark.parametrize("ended_last", [True, False])
+def test_a_job_that_was_listed_from_an_older_store_is_replaced_when_the_rest_arrives(world, ended_last):
+    job, _ = cancelled(world)
+    archive(world, job)
+    first_pass = dict(world.blobs.objects)
+    complete_again(world, job)
+    if not ended_last:
+        archive(world, other := ended(world))
+        first_pass |= {key: world.blobs.objects[key] for key in objects(world, other)}
+    whole = go_back_to(world, first_pass)
+    world.take_over()
+    world.run(20)
+    assert world.status(job).state == "cancelled" and bool(world.core.archiver.warning) == ended_last
+    world.blobs.objects = whole | world.blobs.objects
+    world.until(lambda: world.status(job).state == "completed", 120)
+    root = world.core.archiver.record.root
+    world.run(300)
+    assert world.core.archiver.record.root == root and not world.core.archiver.warning
+    assert world.core.archiver.totals.cancelled == len(listed(world)) - 1
+
+
+def test_a_deleted_job_from_an_older_store_gives_its_id_back_to_the_later_one(world):
+    def submit_and_end():
+        job = world.submit_uploaded("nightly")
+        world.commands.cancel(world.now, world.key(), job)
+        submitted_at = world.status(job).submitted_at
+        archive(world, job)
+        return job, submitted_at
+
+    job, _ = submit_and_end()
+    first_pass = dict(world.blobs.objects)
+    delete(world, job)
+    world.run(120)
+    same_job, submitted_at = submit_and_end()
+    whole = go_back_to(world, first_pass)
+    assert same_job == job and world.status(job).submitted_at < submitted_at and world.core.archiver.warning
+    world.blobs.objects = whole | world.blobs.objects
+    world.until(lambda: not world.core.archiver.warning, 120)
+    assert world.status(job).submitted_at == submitted_at
+
+
+async def accept_older(world, backup):
+    records = dict(backup)
+    later = await take_later_versions(world.blobs, records)
+    world.store, world._saved = records, {}
+    world.take_over()
+    world.store = dict(backup)  # the leader has yet to commit them
+    world.core.accept_loss(world.now, later)
+    world.run(1)
+    world.take_over()
+
+
+@pytest.mark.parametrize("was", ["running", "suspended", "cancelled"])
+async def test_older_records_that_are_accepted_hide_no_result_and_no_log(world, was):
+    job = cancelled(world)[0]
+    if was != "cancelled":
+        resume(world, job)
+        waiting = after(world, job)
+    if was == "suspended":
+        world.commands.suspend(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == was)
+    world.flush()
+    backup = dict(world.store)
+    if was == "running":
+        world.coordinator(job).ends_at = world.status(job).iteration + 20
+        archive(world, job)
+    else:
+        complete_again(world, job)
+    with world.restoring(job):
+        lines = list(world.commands.find(job).log.lines)
+    await accept_older(world, backup)
+    assert world.status(job).state == "completed"
+    if was != "cancelled":
+        world.until(lambda: world.status(waiting).state == "running", 120)
+    archive(world, job)
+    with world.restoring(job):
+        assert list(world.commands.find(job).log.lines)[: len(lines)] == lines
+    assert world.core.archiver.totals.completed == 1
+
+
+@pytest.mark.parametrize("records_are_older", [True, False])
+async def test_of_two_unfinished_versions_of_a_job_the_later_outlasts_an_accepted_loss(world, records_are_older):
+    job, _ = cancelled(world)
+    backup = dict(world.store)
+    archive(world, job)
+    stopped = {key: world.blobs.objects[key] for key in objects(world, job) if "/ended-" in key}
+    resume(world, job)
+    world.until(lambda: world.status(job).state == "running")
+    world.commands.suspend(world.now, world.key(), job)
+    world.until(lambda: world.status(job).state == "suspended")
+    world.run(1)
+    saved = world.status(job).saved
+    world.blobs.put(world.core.jobs[job].work.resume_point.key, [b"manifest"])
+    if records_are_older:
+        await StoppedJobs(world.core, Catalogue(world.blobs), lambda: world.now).store(with_ended=False)
+    world.blobs.objects |= stopped
+    await accept_older(world, backup if records_are_older else dict(world.store))
+    assert (world.status(job).state, world.status(job).saved) == ("suspended", saved)

@@ -7,7 +7,7 @@ ended/<time>-<job>            the job's `Spending`
 size/<bytes>-<job>            no value: an index by stored size
 """
 
-import re
+import sys
 from collections import Counter
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import suppress
@@ -17,20 +17,25 @@ from msgspec import structs
 
 from ebbtide.base.job_ids import plain_id
 from ebbtide.control.archive.formats import ArchiveRecord, Entry, Query, Spending, StoredJob, View
+from ebbtide.control.archive.traces import (
+    Standing,
+    Traces,
+    folder_of,
+    is_archived_job,
+    is_stopped_job,
+    is_stored_job,
+    record_of,
+)
 from ebbtide.control.core import records
 from ebbtide.control.core.job_log import LogSnapshot
 from ebbtide.job.spec import CheckpointRef
 from ebbtide.protocol.api import ENDED, JobState, list_position, sortable
 from ebbtide.store.blobs import MARKS, Blobs, MissingBlobError
-from ebbtide.store.legacy.outside_files import STOP_FENCE
 from ebbtide.store.redundancy import DamagedError, original, read_and_mend_document, write_document
 from ebbtide.store.tree import Root, Row, Tree
 
 _NAMED = 1000  # unlisted jobs at most, so that the record fits one write
 _REBUILT_AT_ONCE = 5000  # entries, which bounds the memory that a rebuild takes
-_OF_ATTEMPT = re.compile(r"jobs/([^/]+)/state/\d+-(\d+)-")
-_BEGUN = re.compile(r"jobs/([^/]+)/begun/(\d+)")
-_STOPPED = re.compile(r"jobs/[^/]+/stopped-\d+-\d+-\d+")  # the attempt, the leader term and its serial number
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 _decode_spending = msgspec.msgpack.Decoder(Spending).decode
 
@@ -58,7 +63,7 @@ class Catalogue:
 
     def resume_points(self, entry: Entry) -> list[CheckpointRef]:
         """The job's newest checkpoint, if it has one from which it may run again."""
-        refs = [] if entry.summary.state == "completed" else _record_of(self.load(entry)).checkpoints[-1:]
+        refs = [] if entry.summary.state == "completed" else record_of(self.load(entry)).checkpoints[-1:]
         return [ref for ref in refs if not ref.final]
 
     def environment_needed_by(self, entry: Entry) -> str | None:
@@ -94,7 +99,7 @@ class Catalogue:
     def store_stopped(self, job: StoredJob) -> None:
         """Stores a job that stays in the record store, in place of its earlier versions."""
         key = job.entry.key
-        keys = [one for one in self._blobs.keys(f"jobs/{job.entry.full_id}/") if _STOPPED.fullmatch(original(one))]
+        keys = [one for one in self._blobs.keys(f"jobs/{job.entry.full_id}/") if is_stopped_job(one)]
         if key not in keys:
             write_document(self._blobs, key, job)
         self._blobs.delete([one for one in keys if _stop_order(original(one)) < _stop_order(key)])
@@ -155,71 +160,87 @@ class Catalogue:
 
     def claims_of(self, owner: str) -> dict[str, bool]:
         """By full id, whether each job is this owner's, as far as the store itself says."""
-        keys = {_folder_of(key): original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
-        claims = dict.fromkeys(map(_folder_of, self._inherited([owner]) or ()), True)
+        keys = {folder_of(key): original(key) for key in self._blobs.keys("jobs/") if is_stored_job(key)}
+        claims = dict.fromkeys(map(folder_of, self._inherited([owner]) or ()), True)
         return claims | {job.entry.full_id: job.owner == owner for job in self._readable(keys.values()) if job.owner}
 
     def rebuild(
         self, record: ArchiveRecord, hidden: Collection[str], owners: Collection[str], submitted: Collection[str] = ()
     ) -> tuple[ArchiveRecord, list[StoredJob]]:
         """Adds the jobs of `owners` that this version lacks, from their own objects, and counts them off `missing`.
+        A listed job is replaced if a version has arrived that got further, or a later job with its id.
 
         After an accepted loss it also returns the suspended ones, and notes the folders that it cannot account for.
         """
-        stored, listed = set(self._blobs.keys("jobs/")), record.totals.jobs
-        with_data = {_folder_of(key) for key in stored if not (is_stored_job(key) or STOP_FENCE in key)}
-        ids = {original(key): plain_id(_folder_of(key)) for key in stored if is_stored_job(key)}
-        lacking = (key for key, id in ids.items() if id not in hidden and not self._tree.get(record.root, f"id/{id}"))
-        keys, inherited = sorted(lacking, key=_write_order), self._inherited(owners)
+        traces, count = Traces(self._blobs.keys("jobs/")), record.totals.jobs
+        shown = {entry.id: entry.key for entry in self.by_submission(View(record.root, frozenset()))}
+        open_ids = {id for key, id in traces.documents.items() if key != shown.get(id) and id not in hidden}
+        keys = sorted((key for key, id in traces.documents.items() if id in open_ids), key=_write_order)
+        contested = filter(None, (self._entry(record.root, id) for id in open_ids & shown.keys()))
+        standings = {entry.id: self._standing_of(entry) for entry in contested}
+        inherited = self._inherited(owners)
         if inherited is None and "" in owners and any(owners) and not record.accepts_loss:
-            inherited = self._shown_to_be_inherited(keys, owners, submitted, record.missing)
-
-        last_run = dict(sorted((found[1], int(found[2])) for found in map(_OF_ATTEMPT.match, stored) if found))
-        begun = dict(sorted((found[1], int(found[2])) for found in map(_BEGUN.match, stored) if found))
-
-        def is_out_of_date(job: StoredJob) -> bool:
-            """Whether it has been resumed since, and this document names no checkpoint that the store still has."""
-            was, ran = _record_of(job), last_run.get(job.entry.full_id, 0)
-            has_run = ran > was.term if was.state in ENDED else ran >= was.term or bool(was.checkpoints)
-            return has_run and was.state != "completed" and stored.isdisjoint(ref.key for ref in was.checkpoints[-1:])
-
-        def is_ours(job: StoredJob) -> bool:
-            return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
+            lacking = [key for key in keys if traces.documents[key] not in shown]
+            inherited = self._shown_to_be_inherited(lacking, owners, submitted, record.missing)
 
         suspended: dict[str, StoredJob] = {}
-        taken: dict[str, tuple[bool, int]] = {}  # by full id, the `_progress` of the document that has been taken
-        unlisted = set(with_data) if record.accepts_loss else with_data.intersection(record.unlisted)
+        weighed = set(shown.values())  # the keys of the documents that are listed, or have lost to a later one
+        unlisted = set(traces.with_data) if record.accepts_loss else traces.with_data.intersection(record.unlisted)
         for start in range(0, len(keys), _REBUILT_AT_ONCE):
             entries: dict[str, Entry] = {}
             for job in self._readable(keys[start : start + _REBUILT_AT_ONCE]):
-                entry = structs.replace(job.entry, last_attempt=begun.get(job.entry.full_id, 0))
-                if not is_ours(job):
+                entry = structs.replace(job.entry, last_attempt=traces.begun.get(job.entry.full_id, 0))
+                if not _is_ours(job, owners, inherited):
                     unlisted.discard(entry.full_id)
-                elif entry.full_id not in with_data and (entry.summary.stored_bytes or _STOPPED.fullmatch(entry.key)):
-                    continue  # a deposed leader wrote it, after the job had been deleted
-                elif (progress := _progress(job)) < taken.get(entry.full_id, (False, 0)):
-                    continue  # leaders are numbered afresh after a loss, so a key's numbers alone may mislead
-                elif is_out_of_date(job):
                     continue
-                elif entry.summary.state in ENDED:
-                    entries[entry.id], taken[entry.full_id] = entry, progress
+                if not traces.is_usable(job):
+                    continue
+                weighed.add(entry.key)
+                if (standing := Standing.of(job)) < standings.get(entry.id, standing):
+                    continue
+                if entry.summary.state in ENDED:
+                    entries[entry.id], standings[entry.id] = entry, standing
                     suspended.pop(entry.id, None)
                 elif record.accepts_loss:
-                    suspended[entry.id], taken[entry.full_id] = structs.replace(job, entry=entry), progress
+                    suspended[entry.id], standings[entry.id] = structs.replace(job, entry=entry), standing
                     entries.pop(entry.id, None)
-            record = self.update(record, list(entries.values()), ())
+            changed = [entry for entry in entries.values() if entry.key != shown.get(entry.id)]
+            record = self.update(record, changed, ())
+            shown |= {entry.id: entry.key for entry in changed}
         known = {*hidden, *suspended}
         unlisted = {one for one in unlisted if not (plain_id(one) in known or self._entry(record.root, plain_id(one)))}
-        missing = max(0, record.missing - (record.totals.jobs - listed))
+        missing = max(0, record.missing - (record.totals.jobs - count))
         record = structs.replace(record, missing=missing, accepts_loss=False, unlisted=tuple(sorted(unlisted)[:_NAMED]))
-        sought = tuple(key for key in record.sought if key not in ids and plain_id(_folder_of(key)) not in hidden)
+        sought = tuple(key for key in record.sought if key not in weighed and plain_id(folder_of(key)) not in hidden)
         returning = [job for id, job in suspended.items() if not self._entry(record.root, id)]
         return structs.replace(record, sought=sought), returning
 
+    def later_than(self, loaded: records.Loaded, owners: Collection[str]) -> list[StoredJob]:
+        """The stored versions that got further than the jobs in these records, which may be an older copy."""
+        jobs = loaded.folder("jobs", records.JobRecord)
+        traces, inherited = Traces(self._blobs.keys("jobs/")), self._inherited(owners)
+        keys = sorted((key for key, id in traces.documents.items() if id in jobs), key=_write_order)
+        usable = (job for job in self._readable(keys) if _is_ours(job, owners, inherited) and traces.is_usable(job))
+        furthest, later = {job.entry.id: job for job in sorted(usable, key=Standing.of)}, []
+        for id, job in furthest.items():
+            stored, recorded = Standing.of(job), Standing.in_records(loaded, id)
+            # A suspension begins a new term, and an end does not.
+            has_ended_since = job.entry.summary.state in ENDED and jobs[id].state not in ENDED
+            if stored > recorded or (stored == recorded and has_ended_since):
+                entry = structs.replace(job.entry, last_attempt=traces.begun.get(job.entry.full_id, 0))
+                later.append(structs.replace(job, entry=entry))
+        return later
+
     def states_awaited_by(self, root: Root, jobs: Iterable[StoredJob]) -> dict[str, JobState]:
         """By the names in their records' `awaits`. A later job that has taken the id does not count."""
-        awaited = {name: self._entry(root, plain_id(name)) for job in jobs for name in _record_of(job).awaits}
+        awaited = {name: self._entry(root, plain_id(name)) for job in jobs for name in record_of(job).awaits}
         return {name: one.summary.state for name, one in awaited.items() if one and name in (one.full_id, one.id)}
+
+    def _standing_of(self, entry: Entry) -> Standing:
+        """While its document is away, only a completion or a later job is known to outrank the entry."""
+        for job in self._readable([entry.key]):
+            return Standing.of(job)
+        return Standing(entry.summary.submitted_at, entry.summary.state == "completed", sys.maxsize)
 
     def _shown_to_be_inherited(
         self, keys: Iterable[str], owners: Collection[str], submitted: Collection[str], missing: int
@@ -253,21 +274,13 @@ class Catalogue:
         return filter(None, (self._entry(view.root, _job_of(key)) for key, _ in _shown(view, rows)))
 
 
-def is_stored_job(key: str) -> bool:
-    return is_archived_job(key) or _STOPPED.fullmatch(original(key)) is not None
-
-
-def is_archived_job(key: str) -> bool:
-    return re.fullmatch(r"jobs/[^/]+/ended-\d+-\d+", original(key)) is not None
-
-
-def _record_of(job: StoredJob) -> records.JobRecord:
-    return records.Loaded(job.records).one(f"jobs/{job.entry.id}", records.JobRecord)
+def _is_ours(job: StoredJob, owners: Collection[str], inherited: Collection[str] | None) -> bool:
+    return job.owner in owners if job.owner or inherited is None else job.entry.key in inherited
 
 
 def _progress(job: StoredJob) -> tuple[bool, int]:
     """Nothing follows a completion, though a leader with older records may have begun later attempts."""
-    return job.entry.summary.state == "completed", _record_of(job).term
+    return job.entry.summary.state == "completed", record_of(job).term
 
 
 def _rows_of(entry: Entry) -> dict[str, bytes]:
@@ -283,10 +296,6 @@ def _rows_of(entry: Entry) -> dict[str, bytes]:
 
 def _inherited_key(owner: str) -> str:
     return f"{MARKS}{owner}.inherited"
-
-
-def _folder_of(key: str) -> str:
-    return key.split("/")[1]
 
 
 def _job_of(key: str) -> str:

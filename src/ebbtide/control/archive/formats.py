@@ -140,6 +140,7 @@ class ArchiveRecord(Record):
     unlisted: tuple[str, ...] = ()  # the full ids of the jobs of which that rebuild found data, and no usable records
     last_key: str = ""  # of the `StoredJob` that ended last. A store from before its end lacks it
     sought: tuple[str, ...] = ()  # those of lost catalogues, since an older store's deleted jobs can make up `missing`
+    searches_until: float = 0.0  # after a lost catalogue, since any job that was found may be in an older version
 
     @property
     def least_missing(self) -> int:

@@ -61,6 +61,7 @@ JOBS_AN_UPDATE = 64
 READERS_S = 30.0  # how long the pages of a replaced catalogue are kept, for requests that are still reading it
 _UPDATE_EVERY_S = 2.0  # unless a whole update's worth of jobs waits
 _SEARCH_EVERY_S = (5.0, 600.0)  # for missing jobs: at first, and at most
+_SEARCHES_FOR_S = 7 * 86400.0  # for later versions of the jobs that a rebuild has found
 _ROOT = "archive/root"
 _JOB_ID = re.compile(r"j[0-9a-f]{10}")
 
@@ -261,8 +262,9 @@ class Archiver:
             empty = structs.replace(self.record, root=root, totals=Totals(), first_ended_at=None, missing=missing)
             # A catalogue that lacks a sought job was made from an older store, and its last job may be a deleted one.
             sought = () if self.record.accepts_loss else self.record.sought or (self.record.last_key,)
+            empty = structs.replace(empty, searches_until=0.0 if self.record.accepts_loss else now + _SEARCHES_FOR_S)
             self._rebuild(now, structs.replace(empty, last_key="", sought=tuple(filter(None, sought))), erasing)
-        elif (self.record.least_missing or self.record.unlisted) and now >= self._search_at:
+        elif self._is_searching(now) and now >= self._search_at:
             self._rebuild(now, self.record, erasing)
         elif waiting >= JOBS_AN_UPDATE or (waiting and now >= self._updated_at + _UPDATE_EVERY_S):
             self._leaving = {id: self._ready.pop(id) for id in list(islice(self._ready, JOBS_AN_UPDATE))}
@@ -270,6 +272,9 @@ class Archiver:
             add = [self._to_archive(now, job) for job in self._leaving.values()]
             self._in_flight = UpdateArchive(self.record, add, remove)
             self._outbox.request(self._in_flight)
+
+    def _is_searching(self, now: float) -> bool:
+        return bool(self.record.least_missing or self.record.unlisted) or now < self.record.searches_until
 
     def _rebuild(self, now: float, record: ArchiveRecord, erasing: Iterable[str]) -> None:
         self._search_at = now + self._search_every_s
@@ -290,16 +295,25 @@ class Archiver:
     def bring_back(self, suspended: StoredJob) -> Job:
         """Puts a job back in the records, which have lost it."""
         job = self._load_stored(suspended.entry, suspended)
+        self._write_whole(job)
+        return job
+
+    def record_later_version(self, later: StoredJob) -> Job:
+        """For a job that this leader has loaded from the stored version's records, in place of older ones."""
+        job = self._jobs[later.entry.id]
+        _complete_from(job, later.entry, later)
+        self._write_whole(job)
+        return job
+
+    def _write_whole(self, job: Job) -> None:
         for key, record in _records_of(job).items():
             self._outbox.write(job.id, key, record)
         job.log.save_all()
-        return job
 
     def _load_stored(self, entry: Entry, stored_job: StoredJob) -> Job:
         loaded = stored.Loaded(stored_job.records)
         job = self._load(entry.id, loaded.folder("specs", stored.SpecRecord)[entry.id], loaded)
-        job.log.restore(stored_job.log, job.record.resizes)
-        job.record.term = max(job.record.term, entry.last_attempt)
+        _complete_from(job, entry, stored_job)
         return job
 
     def _to_archive(self, now: float, job: Job, kind: str = "ended") -> JobToArchive:
@@ -378,6 +392,12 @@ class Archiver:
         if job not in self._shadowed:
             self._shadowed.add(job)
             self._outbox.write(job, f"namesakes/{job}", stored.Record())
+
+
+def _complete_from(job: Job, entry: Entry, stored_job: StoredJob) -> None:
+    """Adds what the archive knows beyond the job's records."""
+    job.log.restore(stored_job.log, job.record.resizes)
+    job.record.term = max(job.record.term, entry.last_attempt)
 
 
 def _records_of(job: Job) -> dict[str, stored.Record]:

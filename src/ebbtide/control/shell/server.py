@@ -24,6 +24,7 @@ from ebbtide.control.shell.clock import CloudClock
 from ebbtide.control.shell.early_links import EarlyLinks
 from ebbtide.control.shell.health import Health
 from ebbtide.control.shell.http import application, refusing_odd_expectations
+from ebbtide.control.shell.later_versions import take_later_versions
 from ebbtide.control.shell.leader import LeaderTerm
 from ebbtide.control.shell.metrics import Timings
 from ebbtide.control.shell.ownership import Ownership
@@ -164,6 +165,7 @@ class _Candidate:
             self._has_won = True
             forgetting.cancel()
             loaded = await self._ownership.load(leadership)
+            later = await take_later_versions(resources.blobs, loaded) if self._ownership.accept_loss else []
             self._health.refusal = self._health.unusable_records = None
             try:
                 self.leader = LeaderTerm(resources, leadership, loaded, self._timings)
@@ -173,7 +175,7 @@ class _Candidate:
             del loaded
             self.early_links.hand_over(self.leader.connections.connect)
             if self._ownership.accept_loss:
-                self.leader.core.archiver.accept_loss()
+                self.leader.core.accept_loss(self.leader.now(), later)
             scrubbing = Scrubber(self.leader.core, resources.blobs, self._health).run()
             watching = self._ownership.watch(leadership, self.leader.core, self.leader.apply)
             await self.leader.run(watching, self._resign_if_cut_off(), scrubbing)
