@@ -41,6 +41,8 @@ That leaves an oddity, which the manual states. After a rollback a program gets 
 stops it that much sooner. We considered waiting until the ranks have again sent as many messages as they had. That is a guess: a serial program sends none, a
 program that races may never reach the count, and a boundary that comes a second late is too late for a placeholder.
 
+That oddity proved to be [a bug](bugs/rollback-loses-a-taken-edit.md), since a program can overwrite an edit that comes too soon. So a program is now saved as it takes an edit.
+
 ## Replacing a file
 
 A rename, not a write in place. The file may be a script that `sh` is reading, a mapped library, a hard link that ranks have borrowed, or a placeholder.

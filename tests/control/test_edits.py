@@ -3,10 +3,12 @@
 import base64
 
 import pytest
+from msgspec import structs
 
 from ebbtide.control.core import archiver
 from ebbtide.control.core.job_events import edits
 from ebbtide.control.core.requests.refusals import ConflictError
+from ebbtide.job.spec import Program
 from ebbtide.protocol.control import Taken
 from ebbtide.store.backends import open_blobs
 from ebbtide.store.chunks import ChunkReader
@@ -109,3 +111,17 @@ async def test_a_bad_edit_is_refused(rig, files):
     job = (await rig.ok("POST", "/v1/jobs", SUBMISSION))["id"]
     assert (await rig.ask("POST", f"/v1/jobs/{job}/edits", {"files": files}))[0] == 400
     assert (await rig.ok("GET", f"/v1/jobs/{job}"))["edit"] is None
+
+
+def test_a_programs_edit_is_shown_as_taken_only_once_a_save_holds_it(world):
+    job = world.core.jobs[world.start()]
+    world.until(lambda: job.work.saved_iteration)
+    job.spec = structs.replace(job.spec, program=Program(["solver"]))
+    job.record.iteration = put_at = job.work.saved_iteration + 3
+    edits.add(job, world.now, "first", "STOP")
+    edits.record_taken(job, world.now, {1: Taken(job.record.term, put_at)})
+    assert edits.status(job, 1).state == "saving"
+    job.attempt.unsavable = "it holds a socket"
+    assert edits.status(job, 1).state == "unsaved"
+    edits.record_taken(job, world.now, {1: Taken(job.record.term + 1, job.work.saved_iteration)})
+    assert edits.status(job, 1).state == "taken" and edits.status(job, 1).is_early

@@ -108,6 +108,33 @@ def test_a_python_job_takes_an_edit_at_the_same_iteration_after_a_rollback(start
         assert client.result(job) == [{"first": 0, "second": second, "stop": last}] * 3
 
 
+def test_no_rollback_takes_a_program_back_past_an_edit_that_was_shown_as_taken(start_cluster, tmp_path):
+    write(tmp_path, {"case/input": "", "STOP": "it is still there"})
+    script = "rm -f STOP; echo ready; until [ -f go ]; do sleep 0.1; done; cat STOP"
+    with start_cluster(tuning={"save_every_s": 3600}).client() as client:
+        job = client.run(["sh", "-c", script], 1, directory=tmp_path / "case").id
+        quiet = client.run(["sh", "-c", "echo ready; exec sleep 3600"], 1, directory=tmp_path / "case").id
+        for each in quiet, job:
+            eventually(lambda each=each: "ready" in log_of(client, each))
+            edit = client.wait_edited(each, client.put(each, {"STOP": tmp_path / "STOP"}).number)
+            assert edit.state == "taken" and client.job(each).saved >= edit.iteration
+        kill_a_worker(client, job)
+        eventually(lambda: (now := client.job(job)).rollbacks and now.state == "running")
+        client.put(job, {"go": tmp_path / "STOP"})
+        assert client.wait(job, 120).state == "completed" and "it is still there" in log_of(client, job)
+
+
+def test_an_edit_that_no_save_can_hold_is_not_shown_as_taken(start_cluster, tmp_path):
+    write(tmp_path, {"case/go": ""})
+    script = f"exec 3> {tmp_path}/lock; flock 3; echo ready; until [ -f more ]; do sleep 0.1; done"
+    with start_cluster().client() as client:
+        job = client.run(["sh", "-c", script], 1, directory=tmp_path / "case", unsaved=[f"{tmp_path}/lock"]).id
+        eventually(lambda: "ready" in log_of(client, job))
+        assert client.wait_edited(job, client.put(job, tmp_path / "case/go").number).state == "unsaved"
+        client.put(job, {"more": tmp_path / "case/go"})
+        assert client.wait(job, 120).edit.state == "taken"
+
+
 def test_a_failed_job_gets_a_large_file_and_a_folder_before_it_runs_again(client, tmp_path):
     job = client.run(["sh", "-c", "cat more/deep/a big > both"], 1, directory=tmp_path).id
     assert client.wait(job, 120).state == "failed"

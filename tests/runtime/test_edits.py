@@ -89,9 +89,33 @@ def test_an_edit_that_a_crash_overtakes_does_not_reach_earlier_iterations():
     assert take(stage, term=2).iteration == stage.edits[0].not_before >= 20
 
 
-def test_a_program_takes_its_edits_again_before_it_runs_on():
+@pytest.mark.parametrize("is_quiet", [False, True])
+def test_a_program_is_saved_at_the_boundary_at_which_it_takes_an_edit(is_quiet):
+    stage = six_ranks("program", iterations=400)
+    stage.habits.cost_s = lambda shell, rank, step: 1e6 if is_quiet and (rank, step) == (2, 10) else 0.1
+    stage.run(6)
+    stage.put()
+    taken = take(stage)
+    assert stage.run(5, until=lambda: stage.saved) and stage.saved.iteration == taken.iteration
+    stage.run(5)
+    assert stage.saved.iteration == taken.iteration
+
+
+def test_a_program_that_cannot_be_saved_with_its_edit_is_saved_as_soon_as_it_can_be():
+    stage = six_ranks("program", iterations=400)
+    stage.run_to(2)
+    stage.habits.refusal = lambda *_: "it holds a socket"
+    stage.put()
+    taken = take(stage)
+    stage.habits.refusal = lambda *_: None
+    stage.resize(3, move_coordinator=True)
+    assert stage.run(8, until=lambda: stage.saved) and stage.saved.iteration > taken.iteration
+
+
+def test_a_program_takes_an_unsaved_edit_again_before_it_runs_on():
     stage = six_ranks("program", iterations=400)
     assert stage.run(until=lambda: stage.saved)
+    stage.habits.refusal = lambda *_: "it holds a socket"
     stage.put()
     take(stage)
     stage.begin_term(2)
@@ -118,7 +142,7 @@ def test_a_checkpoint_tells_the_boundary_of_an_edit_whose_report_was_lost(kind):
     stage.run_to(2)
     stage.put()
     waiting, taken = copy(stage.edits), take(stage)
-    assert stage.run(until=lambda: stage.saved) and stage.saved.iteration > taken.iteration
+    assert stage.run(until=lambda: stage.saved and stage.saved.iteration > taken.iteration)
     stage.edits = waiting
     stage.begin_term(2)
     assert take(stage, term=2).iteration == taken.iteration
@@ -172,7 +196,7 @@ def test_a_quiet_program_gets_a_boundary_for_an_edit():
     stage.habits.fate = lambda shell, rank, step: "hang" if step == 5 else None
     stage.run(8)
     stage.put()
-    assert take(stage)
+    assert take(stage) and not stage.saves  # since its ranks are deadlocked
 
 
 def test_a_job_that_cannot_be_saved_still_takes_edits():

@@ -164,9 +164,17 @@ class Bar:
 
 
 def edit(status: api.EditStatus) -> str:
+    taken = f"was taken after {count(status.iteration or 0, 'iteration')}"
+    if status.is_early:
+        taken += (
+            ". The job went back before it had saved the edit, so that is earlier in its run than you put it. "
+            "Put it again if the program may since have overwritten or removed it"
+        )
     outcome = {
         "waiting": "is stored, and waits for the job's next boundary",
-        "taken": f"was taken after {count(status.iteration or 0, 'iteration')}",
+        "saving": "is in place, and the job is being saved with it",
+        "unsaved": "is in place, but the job cannot be saved now, so after a rollback it would come earlier in the run",
+        "taken": taken,
         "missed": "came too late, since the job has ended",
         "dropped": "could not be taken, and is left out",
     }[status.state]

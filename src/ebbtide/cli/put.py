@@ -39,7 +39,7 @@ def put(
     if wait:
         with Bar(f"Waiting for {job} to take edit {edit.number}"):
             edit = client.wait_edited(job, edit.number)
-        if edit.state != "taken":
+        if edit.state not in ("taken", "unsaved") or edit.is_early:
             found = client.job(job)
             raise ClientError(f"{job} is {found.state}, and edit {output.edit(edit)}")
     if as_json:

@@ -256,14 +256,21 @@ class Origin(Struct, frozen=True):
 class EditStatus(Struct, frozen=True):
     """The files of one `ebbtide put`, and whether the job has them.
 
-    An edit is "missed" if the job has completed first, and "dropped" if the job could not take it and has failed.
+    A program's edit is "taken" once no rollback goes back past it. Until then it is "saving", or "unsaved" while the
+    job cannot be saved. An edit is "missed" if the job has completed first, and "dropped" if the job could not take it
+    and has failed.
     """
 
     number: int
     files: str  # the first one's name, and how many more there are
     put_at: float
-    state: Literal["waiting", "taken", "missed", "dropped"]
+    state: Literal["waiting", "saving", "unsaved", "taken", "missed", "dropped"]
     iteration: int | None = None  # the whole iterations that the job had done when it last took the edit
+    is_early: bool = False  # a program went back before it had saved the edit, and took it at an earlier point
+
+    @property
+    def is_pending(self) -> bool:
+        return self.state in ("waiting", "saving")
 
 
 class JobStatus(JobSummary, frozen=True, kw_only=True):

@@ -34,6 +34,7 @@ class Boundaries:
         self._rounds, self._reconfig, self._checkpointer = attempt.rounds, attempt.reconfig, attempt.checkpointer
         self._holds, self._meter, self._limit = attempt.holds, attempt.meter, attempt.limit
         self._final_refusals = 0
+        self._all_wait = False  # as `is_owed` was last told
 
     def schedule_or_hold(self, now: float, iteration: int) -> None:
         if iteration > 0:
@@ -48,7 +49,10 @@ class Boundaries:
         Ranks that `all_wait` in MPI are not saved unasked, since a resume should go back to before their deadlock.
         """
         attempt, holds, checkpointer, base = self._attempt, self._holds, self._checkpointer, self._checkpointer.base
+        self._all_wait = all_wait
         if self._reconfig.pending or attempt.is_suspending(now) or attempt.edits.due(self._rounds.iteration):
+            return True
+        if self._edit_needs_save(self._rounds.iteration) and checkpointer.may_begin and not holds.unsavable:
             return True
         if all_wait or holds.unsavable or attempt.program.active_until <= (base.iteration if base else 0):
             return False
@@ -201,7 +205,18 @@ class Boundaries:
         machines = (reconfig.places[task].machine for task in reconfig.layout.members)
         due |= checkpointer.copies.needs_save(machines, checkpointer.base.iteration if checkpointer.base else 0)
         may_save = checkpointer.may_begin and not checkpointer.has_stored(iteration)
-        return self._attempt.directive is not None and may_save and (due or self._limit.owes_checkpoint)
+        return self._attempt.directive is not None and may_save and (due or self._owes_checkpoint(iteration))
+
+    def _owes_checkpoint(self, iteration: int) -> bool:
+        """Whether the job needs one in the store, whatever it costs."""
+        return self._limit.owes_checkpoint or self._edit_needs_save(iteration)
+
+    def _edit_needs_save(self, iteration: int) -> bool:
+        """An edit is no reason to save ranks that may be deadlocked."""
+        if self._attempt.program.is_quiet and self._all_wait:
+            return False
+        base = self._checkpointer.base
+        return self._attempt.edits.needs_save(iteration, base.iteration if base else 0)
 
     def _is_copy_due(self, now: float, iteration: int) -> bool:
         copies = self._checkpointer.copies
@@ -228,7 +243,7 @@ class Boundaries:
         """A job that is about to stop makes no fast copy."""
         checkpointer, layout = self._checkpointer, hold.layout
         keeps = not checkpointer.idle or (
-            checkpointer.copies.is_on and not (is_suspending or self._limit.owes_checkpoint)
+            checkpointer.copies.is_on and not (is_suspending or self._owes_checkpoint(hold.iteration))
         )
         hold.stage, saves = Stage.SAVING, not keeps or self._is_checkpoint_due(now, hold.iteration)
         self._limit.owes_checkpoint &= not saves

@@ -5,7 +5,8 @@ The ranks go on only when every member has answered. An attempt begins by sendin
 tree itself knows which it has, and since when: a save may outlive the coordinator that was to report that.
 
 A Python job's iterations are the same in every attempt, so it takes an edit again at the recorded boundary. A program's
-rounds are not, so it takes all edits before its ranks run again.
+rounds are not, so that point could not be found again. A program is therefore saved as it takes an edit, and the
+controller calls the edit taken only once that save is recorded. A restored program takes all edits before it runs.
 """
 
 from ebbtide.protocol import peer
@@ -45,6 +46,14 @@ class Edits:
                 break
             due[number] = edit.name, iteration
         return due
+
+    def needs_save(self, iteration: int, saved_iteration: int) -> bool:
+        """Whether a program has an edit that came after its last save, or gets one before `iteration`."""
+        if not self._is_program:
+            return False
+        outcomes = (self.unrecorded.get(number, edit.taken) for number, edit in enumerate(self._recorded, 1))
+        is_unsaved = any(taken and not taken.is_dropped and taken.iteration > saved_iteration for taken in outcomes)
+        return is_unsaved or bool(self.due(iteration))
 
     def begin(self, iteration: int, members: list[int]) -> DueEdits:
         """Returns the edits that are due. The caller sends them to the members."""

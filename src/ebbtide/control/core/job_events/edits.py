@@ -53,4 +53,10 @@ def status(job: Job, number: int) -> EditStatus:
         return EditStatus(number, edit.files, edit.put_at, "missed" if job.record.state == "completed" else "waiting")
     if edit.taken.is_dropped:
         return EditStatus(number, edit.files, edit.put_at, "dropped")
-    return EditStatus(number, edit.files, edit.put_at, "taken", max(edit.taken.iteration, 0))
+    iteration, is_program = max(edit.taken.iteration, 0), job.spec.program is not None
+    if is_program and job.record.state != "completed" and iteration > job.work.saved_iteration:
+        if job.is_stopped:  # it will go on from before the edit
+            return EditStatus(number, edit.files, edit.put_at, "waiting")
+        cannot_save = job.attempt.unsavable or job.attempt.save_trouble
+        return EditStatus(number, edit.files, edit.put_at, "unsaved" if cannot_save else "saving", iteration)
+    return EditStatus(number, edit.files, edit.put_at, "taken", iteration, is_program and iteration < edit.not_before)

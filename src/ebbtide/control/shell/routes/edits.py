@@ -61,11 +61,13 @@ async def write_chunk(call: Call) -> None:
 
 
 async def status(call: Call) -> EditStatus:
-    """Says whether the edit is `waiting`, `taken`, `missed` or `dropped`. Takes `wait`."""
+    """Says whether the edit is `waiting`, `saving`, `unsaved`, `taken`, `missed` or `dropped`. Takes `wait`."""
     job, number = call.job, int(call.request.match_info["number"])
     if not 1 <= number <= len(job.record.edits):
         raise UnknownError(f"job {job.id} has no edit {number}")
-    await call.leader.until(job.id, lambda: job.is_stopped or edits.status(job, number).state != "waiting", call.wait_s)
+    await call.leader.until(
+        job.id, lambda: job.is_stopped or not edits.status(job, number).is_pending, call.wait_s, every_s=0.5
+    )
     return edits.status(job, number)
 
 
