@@ -31,7 +31,7 @@ Writing a line and recording that are two steps. The gap is not as small as it l
 | `sendfile`, with its offset in a mapped record | One step, but by its manual it refuses a descriptor that appends, as `>> log` does. Not tried. |
 | **A writer process in a session of its own** | It finishes the write and the record, and then sees its socket close. One way for files, pipes and terminals. |
 
-The writer holds the record's lock, so `attach` waits for it. Only killing the writer itself between its two calls, as when a whole control group or the computer goes, can double an entry.
+The writer holds the record's lock, so `attach` waits for it. Only killing the writer itself between its two calls, as when a whole control group or the computer goes, could double an entry. For a regular file it now [looks afterwards too](bugs/delivered-files-are-not-on-the-disk.md).
 The test kills the command's process group four times in the middle of its output, with a rollback between, and counts each rank's lines.
 
 ## Where the records are

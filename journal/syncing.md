@@ -72,6 +72,41 @@ Seconds, the worst of three runs, with the store on the same busy host.
 
 The old fetch flushed each file. A sync flushes only a copy that it keeps, since the store has all the rest. Bytes cost only what has changed, but each sync reads the whole listing and notes, at about 15 µs a name. A large file that the job renames is fetched again.
 
+## The folder keeps its notes, and both are on the disk
+
+Testers of 0.6.0 found some twenty faults here, with three causes. The sync guessed what the job had done from how files looked. Its memory lay in one home, away from the folder. And nothing was flushed.
+The listing now [says what the job did](runs-that-append-to-one-file.md), and a file comes back [as it was written](bugs/returned-file-is-torn-or-early.md). This section overrides the two after it.
+
+| where the notes lie | |
+| --- | --- |
+| In the home | Another home, a container or a second computer repeats renames and appends, and leaves removed files. |
+| In `.ebbtide-kept` | Users are told to delete that. |
+| On the controller | A request for each step, and it cannot know which disk has had which. |
+| **In `.ebbtide-notes`, from the submission on** | Chosen, as git keeps its index. It is trusted only if it is the user's own, and has locks. Otherwise the home serves. |
+
+Notes that were begun before any sync tell of all that is the job's, so any other bytes are somebody else's. That is what lets a sync add to a file without comparing.
+They also have the folder's inode, and its generation, since ext4 gives a new folder the inode of one that has just been removed. A completed job's notes move to the home, unless it has appended or has moved an ignored file.
+
+| how files get to the disk | |
+| --- | --- |
+| Flush each file, and then its note | Two waits for the disk for each name, one after another. |
+| One `syncfs` | It waits for all that other programs have written to that file system. |
+| Believe a note only while the file's `stat` agrees | A file of the right size can hold zeros, and it does not help after `delete`. |
+| **Flush the notes that begin all steps, take the steps, flush the files 32 at a time, and note the ends** | Chosen. After a kill, files are known by their checksums, as before. |
+
+Seconds for `attach` to a job that has completed, three runs each, on four cores of a host whose load was near 60 on 32.
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| No file | 0.28, 0.30, 0.29 | 0.41, 0.34, 0.34 |
+| 2,000 new small files | 0.71, 0.93, 1.28 | 1.55, 1.70, 1.34 |
+| The same, overwritten by a second run | 2.07, 1.91, 1.79 | **7.97, 8.53, 7.90** |
+| 200 appended files | 0.44, 0.41, 0.45 | 1.35, 1.49, 2.03 |
+| One file of 256 MiB | 1.83, 1.34, 1.36 | 0.72, 0.71, 0.75 |
+
+The last row shows only how much the host's load varied. The third is the price of writing in place: each of the user's files is copied and flushed, one at a time, before it is overwritten. That is paid once for each file and job, and flushing those copies together is the next thing to try.
+The jobs themselves took 2.7 to 5.3 s before and 5.3 to 8.0 s now for the new files, with other changes to the journal among the causes. A network file system was not timed.
+
 ## As built for 0.6.0: nothing of yours is lost
 
 Whatever a sync would overwrite or remove is first moved to `.ebbtide-kept/JOB/`, unless it is that job's own earlier version, or has the

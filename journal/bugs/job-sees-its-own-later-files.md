@@ -21,6 +21,6 @@ reads by its absolute path may have been replaced by the job's own later version
 | Bring such names of a failed ending inside the directory | A program that exits with 1 would leave its results in another place than under `mpiexec`. |
 | **The sync of such an ending first lists its names in `.ebbtide-kept/JOB.later`** | Chosen. A machine that sees a name also sees the list. It takes a new name for the job's, and stops by name at a replaced file. The list goes once a sync has taken the changes back. |
 
-**Cost.** A file that the user makes in the directory while the job runs is no longer seen by its absolute path, as it never was by a relative one. Deleting `.ebbtide-kept` between a failure and its resumption deletes the list too.
+**Cost.** A file that the user makes in the directory while the job runs is no longer seen by its absolute path, as it never was by a relative one. Users empty `.ebbtide-kept`, so the list has [since moved](sync-mistakes-the-folder.md) to `.ebbtide-notes`.
 
 **Tests.** `tests/programs/test_placeholders.py`.

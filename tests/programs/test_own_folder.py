@@ -2,13 +2,13 @@
 
 import os
 import shutil
-from functools import partial
 
 import pytest
 
 from ebbtide.client import ClientError
 from ebbtide.client.state import KEPT_DAYS
 from ebbtide.client.sync import own_folder
+from ebbtide.client.sync.notes import Identity
 from tests.job.test_shipping import write
 from tests.programs.runs import Run
 
@@ -42,12 +42,12 @@ def test_the_notes_serve_from_another_home_and_go_when_nothing_needs_them(case, 
     assert sorted(os.listdir(case)) == ["2", "mesh"]
 
 
-@pytest.mark.parametrize("how", ["renamed", "copied", "removed", "copied, with another home"])
-def test_a_later_folder_of_the_same_path_is_not_the_jobs(case, change_home, how, request):
-    if own_folder._identity(case).generation is None:  # then only an inode that is not reused can tell
-        request.addfinalizer(partial(os.close, os.open(case, os.O_RDONLY)))
+@pytest.mark.parametrize("how", ["renamed", "copied", "removed", "removed, uncounted", "copied, with another home"])
+def test_a_later_folder_of_the_same_path_is_not_the_jobs(case, change_home, how, monkeypatch):
+    if "uncounted" in how:  # as on NFS, where the new folder may get the old one's inode
+        monkeypatch.setattr(own_folder, "_identity", lambda _: Identity(7))
     (run := Run(case)).rank.write("out", b"first case"), run.rank.remove("mesh"), run.save()
-    shutil.rmtree(case) if how == "removed" else case.rename(old := case.with_name("old"))
+    shutil.rmtree(case) if "removed" in how else case.rename(old := case.with_name("old"))
     shutil.copytree(old, case) if "copied" in how else write(case, {"mesh": "mine"})
     if "home" in how:
         change_home()

@@ -22,7 +22,7 @@ from ebbtide.client.sync.notes import Identity, Notes, first_heading, opened_not
 from ebbtide.protocol import api
 from ebbtide.snapshot.stand_in import NOTES_FOLDER
 
-_FS_IOC_GETVERSION = 0x80087601
+_GET_GENERATION = 0x80087601  # the ioctl that `lsattr -v` makes
 _FOR_GIT = ".gitignore"
 # A Python job may be a class of an installed package, or one of Ebbtide's own. Their folders get no notes.
 _INSTALLED, _PACKAGE = {"site-packages", "dist-packages"}, Path(__file__).resolve().parents[2]
@@ -41,7 +41,10 @@ def is_own_folder(job: api.JobStatus, root: Path) -> bool:
     if root != own_folder(job):
         return False
     shipped, now = _shipped_folder(job, root), _identity(root)
-    return not (shipped and now) or shipped.may_be(now)
+    if not (shipped and now):
+        return True
+    # Where inodes are reused without a count, only the notes can show that the folder has not been made anew.
+    return shipped.may_be(now) and (now.generation is not None or existing_notes_file(job, root).exists())
 
 
 def start_notes(job: api.JobStatus) -> None:
@@ -49,13 +52,14 @@ def start_notes(job: api.JobStatus) -> None:
     with suppress(OSError):
         if not ((root := own_folder(job)).is_absolute() and (identity := _identity(root))):
             return
-        state_file(job, "folder").write_bytes(msgspec.json.encode(identity))
-        if job.saved is None and not job.has_stopped and not job.from_job:  # so no sync can have brought anything
-            with opened_notes(file := notes_file(job, root)) as notes:
+        is_complete = job.saved is None and not job.has_stopped and not job.from_job  # no sync can have come before
+        if not existing_notes_file(job, root).exists():
+            with opened_notes(notes_file(job, root)) as notes:
                 if not notes.lines:
-                    notes.set_heading(folder=identity, is_complete=True, begun_ns=time.time_ns())
-            if file.parent.name == NOTES_FOLDER:
-                remove_expired(file.parent, spared=_FOR_GIT)
+                    notes.set_heading(folder=identity, is_complete=is_complete, begun_ns=time.time_ns())
+        state_file(job, "folder").write_bytes(msgspec.json.encode(identity))
+        if _is_mine(root / NOTES_FOLDER):
+            remove_expired(root / NOTES_FOLDER, spared=_FOR_GIT)
 
 
 def head_older_notes(job: api.JobStatus, root: Path, notes: Notes) -> None:
@@ -140,7 +144,7 @@ def _identity(root: Path) -> Identity | None:
         descriptor, generation = os.open(root, os.O_RDONLY | os.O_DIRECTORY), None
         try:
             with suppress(OSError):
-                (generation,) = struct.unpack_from("I", fcntl.ioctl(descriptor, _FS_IOC_GETVERSION, bytes(8)))
+                (generation,) = struct.unpack_from("I", fcntl.ioctl(descriptor, _GET_GENERATION, bytes(8)))
             return Identity(os.fstat(descriptor).st_ino, generation)
         finally:
             os.close(descriptor)

@@ -1,0 +1,33 @@
+"""What a sync, or the writer of a job's output, still gets wrong."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+from ebbtide.cli import writer
+from tests.cli.test_writer import COMMAND, DYING, LINES
+from tests.job.test_shipping import write
+from tests.known_issues.shown import Shown, expect
+from tests.programs.runs import Run
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/returned-file-is-torn-or-early.md")
+def test_a_marker_waits_for_a_result_that_has_changed_here_too(tmp_path):
+    write(case := tmp_path.resolve() / "user/case", {"result": "yesterday"})
+    (run := Run(case)).rank.write("result", b"today"), run.rank.write("DONE", b"")
+    write(case, {"result": "another run's"})
+    assert run.save("save").waiting[0] == b"result"
+    expect(not (case / "DONE").exists(), "the marker has come before its result")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/delivered-files-are-not-on-the-disk.md")
+def test_a_writer_that_is_killed_doubles_nothing_in_a_pipe(tmp_path):
+    (dying := tmp_path / "dying.py").write_text(DYING.format(writer=writer.__file__, line=b"two\n", count=4))
+    variables, printed = os.environ | {"XDG_STATE_HOME": str(tmp_path)}, ""
+    for script in dying, "":
+        done = subprocess.run([sys.executable, "-c", COMMAND, script], capture_output=True, text=True, env=variables)
+        printed += done.stdout
+    assert set(printed.split()) == set(LINES.split())
+    expect(printed == LINES, "a line has come twice")
