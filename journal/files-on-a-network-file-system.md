@@ -5,7 +5,7 @@
 Every cluster of several hosts keeps a job's directory on a network file system, but until 0.6.0 every test had used one local disk. An independent tester (a model) gave each host its own
 mount of GlusterFS or MooseFS. Jobs then lost output, read old files and completed, where `mpiexec` on the same mounts was right. The bugs are
 [stale names](bugs/stale-names-on-a-network-file-system.md), [checkpoints from a cache](bugs/checkpoints-read-a-hosts-cache.md), [held files](bugs/held-file-is-saved-by-a-stale-name.md),
-[removed scratch files](bugs/removed-scratch-file-breaks-every-attempt.md), [races to make a folder](bugs/workers-race-for-a-folder.md) and [freed locks](bugs/move-frees-locks-on-fuse.md).
+[removed scratch files](bugs/removed-scratch-file-breaks-every-attempt.md), [races to make a folder](bugs/workers-race-for-a-folder.md), [links across servers](bugs/racing-removals-on-several-servers.md) and [freed locks](bugs/move-frees-locks-on-fuse.md).
 
 The journal's rule, that the first record wins, was sound, since the server decides it. The mistake was to believe a host's cache. Ebbtide also made that cache worse for the ranks:
 its links kept stale names working, its saves cached names that no rank had used, and its moves brought ranks to other caches.

@@ -3,6 +3,7 @@
 import itertools
 import mmap
 import os
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from ebbtide.snapshot.file_events import Create
 from ebbtide.store import directory
 from ebbtide.store.blobs import MissingBlobError
 from tests.directory.rig import ANEW, Job
+from tests.network.volume import Volume
 
 
 class JobOnHosts(Job):
@@ -153,6 +155,17 @@ def test_workers_on_several_hosts_may_all_begin_and_mark_at_once(tmp_path, views
             for iteration in 1, 2:
                 list(hosts.map(lambda worker, iteration=iteration: worker.mark(iteration), workers))
     job.close()
+
+
+def test_each_record_of_the_journal_is_made_on_one_server(tmp_path):
+    """A name whose file is on another server is made in two steps, and a lookup between them can undo the first."""
+    with Volume(tmp_path, bricks=3) as volume:
+        job = JobOnHosts(tmp_path, [volume.mount()])
+        for number in range(20):
+            job.ranks[0].write(f"file-{number}", b"data")
+        job.close()
+        records = Counter(path.name for brick in volume.bricks for path in brick.glob("job/1/journal/0/*"))
+    assert len(records) > 40 and set(records.values()) == {1}
 
 
 def test_a_store_in_a_folder_shows_an_object_that_this_host_has_missed_before(views):
