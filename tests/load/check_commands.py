@@ -10,6 +10,8 @@ from collections import Counter, defaultdict
 from tests.load import models
 from tests.load.record import ENDED, has_ended_for, unedited
 
+SHIPPED_NOTES = models.SHIPPED["notes.txt"]
+
 
 def streams(text):
     found = defaultdict(list)
@@ -58,7 +60,20 @@ def check_printed(record, name, life, text, where, least=None, most=None, only=(
 def folder_at_end(record, life):
     mine = models.SHIPPED | (models.MEDDLED if any(e["job"] == life[0] for e in record.of("meddled")) else {})
     kept = {f".ebbtide-kept/{life[0]}/{name}": mine.pop(name) for name in ("stale.txt", "notes.txt")}
-    return mine | record.model(life).files() | kept
+    return without_shipped_notes(mine | record.model(life).files() | kept, life[0])
+
+
+def without_shipped_notes(files, job):
+    """The program only appends to notes.txt, so that needs no kept copy unless the user has rewritten it."""
+    return {
+        name: text for name, text in files.items() if (name, text) != (f".ebbtide-kept/{job}/notes.txt", SHIPPED_NOTES)
+    }
+
+
+def status_at_end(record, ran, status):
+    """A user's rewriting of notes.txt clashes with the program's append, and the command says so."""
+    has_clashed = "notes.txt has been written both here and in the job" in ran["err"]
+    return 74 if has_clashed and any(e["job"] == ran["job"] for e in record.of("meddled")) else status
 
 
 def was_overtaken(record, ran):
@@ -73,7 +88,7 @@ def check_again(record):
         id, where = ran["job"], f"{ran['job']} {record.when(ran)}"
         if len(record.lives[id]) != 1 or any(a < ran["at"] for a, _, _ in record.effects(id, "delete")):
             continue
-        life, files = (id, record.lives[id][0]), unedited(ran["files"])
+        life, files = (id, record.lives[id][0]), without_shipped_notes(unedited(ran["files"]), id)
         for stream, text in enumerate((ran["out"], ran["err"]), 1):
             check_printed(record, "the output across resumes", life, text, where, 10**6, only=[stream])
         files.pop(f".ebbtide-kept/{id}.later", None)
@@ -109,7 +124,7 @@ def check_scripts(record):
             record.check("a script goes on when its program fails", good, lambda: where)
         if trace[1:]:
             found, want = unedited(e["found"]), record.model(life).files()
-            good = trace[1:] == [str(status)] and found.items() >= want.items()
+            good = trace[1:] == [str(status_at_end(record, record.ran[id], status))] and found.items() >= want.items()
             record.check("a script goes on only with finished results", good, lambda: f"{trace} {where}")
         elif e["signalled"] and not record.faults_near(e["began"], e["at"], "controllers|down"):
             record.check(
@@ -145,7 +160,11 @@ def check_commands(record):
             )
             continue
         life = id, record.lives[id][0]
-        m, seen, ended = record.model(life), record.seen[life], ran["code"] == case["status"]
+        m, seen, ended = (
+            record.model(life),
+            record.seen[life],
+            ran["code"] == status_at_end(record, ran, case["status"]),
+        )
         cancelled = (
             any(a < ran["at"] for a, _, _ in record.effects(id, "cancel"))
             or record.awaited(id)
@@ -200,7 +219,7 @@ def check_commands(record):
         )
         check_printed(record, "the output of `run`", life, ran["out"], where, 10**6 if ended else None, only=[1])
         check_printed(record, "the output of `run`", life, ran["err"], where, 10**6 if ended else None, only=[2])
-        files, want = unedited(ran["files"]), folder_at_end(record, life)
+        files, want = without_shipped_notes(unedited(ran["files"]), id), folder_at_end(record, life)
         if any(e["job"] == id and e["at"] < ran["at"] for e in record.of("meddled")):
             record.check(
                 "nothing of the user's is lost", {*models.MEDDLED.values()} <= {*files.values()}, lambda: where
