@@ -166,6 +166,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 
 - [Fast copies: a second level of checkpoints](fast-copies.md)
 - [Coded copies, and the memory that copies take](coded-copies.md)
+- [Fast copies in a shortage of memory](copies-in-a-shortage.md)
 - [How often a fleet may save](save-interval.md)
 - [Turns at the checkpoint store](turns-at-the-store.md)
 - [Saves that outlive their workers](saves-outlive-workers.md)

@@ -1,6 +1,6 @@
 # Fast copies: a second level of checkpoints
 
-Wide jobs now have [coded copies](coded-copies.md), and keepers have more room. Every save now [takes the two steps of a copy](saves-outlive-workers.md), and outlives its workers.
+Wide jobs now have [coded copies](coded-copies.md), and keepers have more room, which they [give back themselves](copies-in-a-shortage.md). Every save now [takes the two steps of a copy](saves-outlive-workers.md), and outlives its workers.
 
 ## The problem
 

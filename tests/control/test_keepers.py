@@ -13,7 +13,7 @@ def test_a_keeper_that_was_dropped_and_wanted_again_between_two_reports_gets_its
     agents, machine, resent = world.core.agents, world.tasks(job.id)[0].machine, []
 
     def report(keepers):
-        agents.apply_keepers(SimpleNamespace(machine=machine, keepers=keepers, kept_bytes=0, weighs_ranks=False))
+        agents.apply_keepers(SimpleNamespace(machine=machine, keepers=keepers, kept_bytes=0, dropped_copies={}))
 
     agents.keep_copies(job.full_id, {machine})
     report({job.full_id: 7})

@@ -162,7 +162,9 @@ class Agent(Process):
             who = self.host, self.incarnation, self._serial, self.host, self.world.slots, MEMORY_BYTES
             facts = core.tasks(), core.launch_specs(), core.ends_at is not None
             totals = {"core_s": self._core_s, "idle_s": self._idle_s, "is_warned": self.is_warned}
-            self.uplink.send(MachineReport(*who, *facts, **totals, keepers=dict(self._keeper_ports)))
+            dropped = {job: keeper.dropped for job, keeper in self.keepers.items() if keeper.dropped}
+            copies = {"keepers": dict(self._keeper_ports), "dropped_copies": dropped}
+            self.uplink.send(MachineReport(*who, *facts, **totals, **copies))
 
     def _obey(self, orders):
         self._carry_out(self.core.apply_orders(orders, self.kernel.now))

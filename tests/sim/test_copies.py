@@ -8,7 +8,7 @@ import pytest
 
 from ebbtide.autoscale.policy import Recommendation, Sharing
 from ebbtide.autoscale.registry import POLICIES
-from ebbtide.control.core import backoff
+from ebbtide.control.core import backoff, views
 from ebbtide.launcher import interface as ranks
 from ebbtide.runtime.coordinator import copies
 from ebbtide.runtime.coordinator.rescue import RESCUE_S
@@ -37,6 +37,11 @@ class Story:
     @property
     def machines(self):
         return sorted({task.host for task in self.world.tasks(self.job)})
+
+    @property
+    def status(self):
+        core = self.world.records.holder.core
+        return views.status(core, self.world.kernel.now, core.jobs[self.job])
 
     def times(self, event):
         return [at for at, _, name, _ in self.world.story if name == event]
@@ -126,6 +131,21 @@ def test_saves_are_rare_while_copies_cover_the_job_and_frequent_once_those_fail(
     story.world.cloud.agents[story.machines[0]].keepers[story.job].close()
     story.world.run(300)
     assert max(gaps(story.times("saved"))[-3:]) < 60 and story.record.copy is None
+
+
+@pytest.mark.parametrize("short", [1, 2])
+def test_a_job_saves_at_once_when_a_shortage_has_taken_its_copy_from_a_holder(short, tell):
+    story = tell(iterations=400, upload_s=1)
+    world, copy = story.world, story.await_copies(3)
+    assert story.record.saved < copy.ref.iteration
+    for machine in copy.holders[:short]:
+        world.cloud.agents[machine].keepers[story.job].drop_copies()
+    world.until(lambda: len(world.records.holder.core.jobs[story.job].copies.emptied) == short)
+    assert story.status.copied == (None if short == 2 else copy.ref.iteration)
+    world.run(10)
+    assert story.record.saved > copy.ref.iteration
+    saves, newer = len(story.times("saved")), story.await_copies(3)
+    assert len(story.times("saved")) == saves and story.status.copied == newer.ref.iteration
 
 
 def test_copies_come_sooner_after_many_failures(tell):

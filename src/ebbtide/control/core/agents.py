@@ -34,6 +34,7 @@ class Agent:
     busy: float | None = None  # a moving average of the share of its cores' time that was not idle
     keepers: dict[str, int] = field(default_factory=dict)  # this and the rest are as in `MachineReport`
     kept_bytes: int = 0
+    dropped_copies: dict[str, tuple[int, int]] = field(default_factory=dict)
 
     def add_times(self, slots: int, core_s: float, idle_s: float) -> None:
         """Takes the core-seconds, all and idle, between two reports."""
@@ -104,13 +105,21 @@ class Agents:
         return join_address(agent.record.host, agent.keepers[job]) if agent and job in agent.keepers else None
 
     def apply_keepers(self, report: MachineReport) -> list[str]:
-        """Returns the jobs whose keeper on this machine has come or gone."""
+        """Returns the jobs whose keeper on this machine has come, gone, or dropped a copy."""
         agent = self.known[report.machine]
         before, agent.keepers, agent.kept_bytes = agent.keepers, report.keepers, report.kept_bytes
         # If a keeper was dropped and wanted again between two reports, the second order lacked its credentials.
         if not self._kept.get(report.machine, set()).isdisjoint(before.keys() - report.keepers.keys()):
             self._outbox.resend_orders([report.machine])
-        return [] if before == report.keepers else sorted({job for job, _ in before.items() ^ report.keepers.items()})
+        changed = {job for job, _ in before.items() ^ report.keepers.items()}
+        changed.update(job for job, _ in report.dropped_copies.items() - agent.dropped_copies.items())
+        agent.dropped_copies = report.dropped_copies
+        return sorted(changed)
+
+    def has_dropped(self, machine: str, job: str, stamp: tuple[int, int]) -> bool:
+        """Whether a shortage of memory has taken this copy from the machine."""
+        agent = self.known.get(machine)
+        return agent is not None and job in agent.dropped_copies and agent.dropped_copies[job] >= stamp
 
     def is_busy(self, machine: str) -> bool:
         return machine in self._ordered

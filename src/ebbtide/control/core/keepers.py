@@ -125,9 +125,11 @@ class Keepers:
         if outsiders and lasting.issuperset(outsiders) and self._shared.issuperset(outsiders):
             lasting &= chosen | self._shared.intersection(lasting)  # the next copy leaves whole cores alone
         going = frozenset(filter(self._is_going, recorded.holders if recorded else ()))
-        told = job.copies
-        if (addresses, lasting, going, width) != (told.keepers, told.lasting, told.going, told.width):
-            told.keepers, told.lasting, told.going, told.width = addresses, lasting, going, width
+        holders = recorded.holders if recorded else ()
+        emptied = frozenset(one for one in holders if recorded and agents.has_dropped(one, job.full_id, recorded.stamp))
+        told, news = job.copies, (addresses, lasting, going, emptied, width)
+        if news != (told.keepers, told.lasting, told.going, told.emptied, told.width):
+            told.keepers, told.lasting, told.going, told.emptied, told.width = news
             told.spot = {one: offer for one in sorted(lasting) if (offer := self._spot_offer(one))}
             self._outbox.resend_directives([job.id])
 

@@ -55,6 +55,7 @@ def outline(spec: JobSpec) -> JobSpec:
 
 def status(core: Controller, now: float, job: Job) -> api.JobStatus:
     request, origin, save_s = core.keys.request_of(job), job.submitted.origin, job.context.save_every_s
+    copy = copy if (copy := job.work.copy) and len(job.copies.emptied) <= copy.spares else None
     return api.JobStatus(
         **structs.asdict(summary(core, now, job)),
         spec=structs.replace(job.spec, folders=job.files.folders, unsaved=list(job.files.unsaved)),
@@ -65,8 +66,8 @@ def status(core: Controller, now: float, job: Job) -> api.JobStatus:
         error=job.record.error,
         save_trouble=trouble.text if (trouble := job.attempt.save_trouble) else job.context.turns.delay(now, job.id),
         is_store_full=job.attempt.is_store_full,
-        copied=job.work.copy.ref.iteration if job.work.copy else None,
-        copy_s=job.work.copy.took_s if job.work.copy else None,
+        copied=copy.ref.iteration if copy else None,
+        copy_s=copy.took_s if copy else None,
         copy_trouble=job.attempt.copy_trouble,
         request=request and scale_status(job, request),
         edit=edits.status(job, len(job.record.edits)) if job.record.edits else None,

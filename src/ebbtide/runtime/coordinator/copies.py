@@ -165,13 +165,23 @@ class Copies:
     @property
     def covers_until(self) -> float:
         """Until then a crash would lose little, though nothing were saved."""
-        return self._offer_began_at + COVERED_GAPS * self.gap_s if self.may_keep else -math.inf
+        is_sound = self.may_keep and not self.is_thinned
+        return self._offer_began_at + COVERED_GAPS * self.gap_s if is_sound else -math.inf
+
+    @property
+    def is_thinned(self) -> bool:
+        """Whether so many holders have dropped the recorded copy that it is lost, or might not outlast a machine."""
+        return self.plan.recorded is not None and len(self.plan.emptied) >= self.plan.recorded.spares
 
     def needs_save(self, machines: Iterable[str], saved: int) -> bool:
-        """Whether the job on `machines` has left a holder that is going, and no two machines could take a new copy."""
+        """Whether work is only in a copy that is thinned, or that is losing a holder with none to take its place.
+
+        For that, the job on `machines` has left a holder that is going, and no two machines could take a new copy.
+        """
         plan = self.plan
-        is_exposed = plan.recorded and plan.recorded.ref.iteration > saved and plan.going.difference(machines)
-        return bool(is_exposed) and len(plan.lasting) < HOLDERS
+        if not plan.recorded or plan.recorded.ref.iteration <= saved:
+            return False
+        return self.is_thinned or (bool(plan.going.difference(machines)) and len(plan.lasting) < HOLDERS)
 
     def follow(self, directive: Directive) -> None:
         self.plan, self._saved_iteration = directive.copies, directive.saved.iteration if directive.saved else -1
