@@ -22,8 +22,8 @@ for line in iter(input, "end"):
 class Puppets(Ranks):
     """They start detached, and through `MPI_Init`."""
 
-    def __init__(self, count: int) -> None:
-        super().__init__([sys.executable, "-c", _PUPPET], count)
+    def __init__(self, count: int, environment: dict[str, str] | None = None) -> None:
+        super().__init__([sys.executable, "-c", _PUPPET], count, environment)
         self._answers_taken = [0] * count
         self.place([0] * count)
         self.tell_all("None")

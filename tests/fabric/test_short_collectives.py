@@ -17,6 +17,23 @@ def test_every_rank_gets_mpichs_bits_on_any_placement(build, count):
     assert run_ranks(command, count, machines=3, shuffle_s=0.02) == bits
 
 
+@pytest.mark.parametrize("what", ["algorithms", "errors", "rounding", "traps"])
+def test_what_a_program_sets_while_it_runs_counts_as_under_mpich(build, what):
+    command = [build("settings.c", "-Wl,--no-as-needed", "-lm"), what]
+    assert run_ranks(command, 5) == run_ranks(command, 5, environment=BY_MPICH)
+
+
+def test_the_ranks_of_a_job_of_0_6_0_send_bare_operands():
+    with Puppets(2, {"EBBTIDE_SHORT_COLLECTIVES": "1"}) as ranks:
+        ranks.place([0, 0])
+        ranks.tell_all("world.Barrier()")
+        ranks.answers()
+        before = ranks.ports[0].counters().bytes_sent
+        ranks.tell_all(SUM.format(8))
+        ranks.answers()
+        assert ranks.ports[0].counters().bytes_sent - before == 8
+
+
 @pytest.mark.parametrize("communicator", ["world", "copy"])
 def test_a_member_sends_and_takes_one_message(communicator):
     with Puppets(8) as ranks:

@@ -286,6 +286,40 @@ static void meet_in_finalize(void) {
     else MPI_Isend(cells, CELLS, MPI_LONG, 1, 0, MPI_COMM_WORLD, &request), MPI_Request_free(&request);
 }
 
+/* The last pair straddles 64 KiB. */
+static void own_pairs(void) {
+    enum { PAIRS = 5462 };
+    static struct { double value; int index; } held[2 * PAIRS], offered[PAIRS];
+    MPI_Datatype column;
+    MPI_Win window;
+    for (int i = 0; i < PAIRS; i++) offered[i].value = i + 1.1, offered[i].index = i + 7;
+    MPI_Type_vector(PAIRS, 1, 2, MPI_DOUBLE_INT, &column);
+    MPI_Type_commit(&column);
+    MPI_Win_create(held, sizeof held, sizeof *held, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_fence(0, window);
+    MPI_Accumulate(offered, PAIRS, MPI_DOUBLE_INT, rank, 0, 1, column, MPI_MAXLOC, window);
+    MPI_Win_fence(0, window);
+    for (int i = 0; i < PAIRS; i++) assert(held[2 * i].value == offered[i].value && held[2 * i].index == offered[i].index);
+    MPI_Win_free(&window);
+}
+
+/* The target's rows leave no gaps. */
+static void shuffled_rows(void) {
+    enum { ROWS = 4, WIDTH = 1000, ALL = ROWS * WIDTH };
+    int starts[ROWS] = {2 * WIDTH, 0, 3 * WIDTH, WIDTH};
+    MPI_Datatype shuffled;
+    MPI_Win window;
+    for (int i = 0; i < ALL; i++) cells[i] = i, cells[ALL + i] = 10000L * i;
+    MPI_Type_create_indexed_block(ROWS, WIDTH, starts, MPI_LONG, &shuffled);
+    MPI_Type_commit(&shuffled);
+    MPI_Win_create(cells, ALL * sizeof *cells, sizeof *cells, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+    MPI_Win_fence(0, window);
+    MPI_Get_accumulate(cells + ALL, ALL, MPI_LONG, results, ALL, MPI_LONG, 1 - rank, 0, 1, shuffled, MPI_SUM, window);
+    MPI_Win_fence(0, window);
+    for (int i = 0, at; i < ALL; i++) assert(results[i] == (at = starts[i / WIDTH] + i % WIDTH) && cells[at] == at + 10000L * i);
+    MPI_Win_free(&window);
+}
+
 static void sessions(void) {
 #if MPI_VERSION >= 4
     for (int stage = 1, sum; stage <= 3; stage++) {
@@ -312,7 +346,7 @@ int main(int count, char** arguments) {
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
                DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes) ||
-               DO(long_records) || DO(long_complex) || DO(rotate));
+               DO(long_records) || DO(long_complex) || DO(rotate) || DO(own_pairs) || DO(shuffled_rows));
         MPI_Finalize();
     }
     puts("done");

@@ -1,5 +1,6 @@
-/* Two repairs of Open MPI's sends under ob1. */
+/* Repairs of Open MPI's sends under ob1. */
 #include "fabric.h"
+#include <stddef.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -28,6 +29,23 @@ EXPORT void* mca_btl_ofi_module_alloc(int mode) {
     for (int i = 0; module && i < 3; i++)
         if (module->limits[i] == ITS_FRAGMENT_BYTES) module->limits[i] = enlarged[i];
     return module;
+}
+
+/* ob1 may fill less of a fragment than it has asked for, as when a buffered send's first one would end within a number.
+ * The component for libfabric still sends all of it. This is the end of its `mca_btl_ofi_base_frag_t`. */
+struct fragment {
+    struct iovec segments[2];
+    void* others[4];
+    struct { uint8_t tag; size_t bytes; } head;
+    char body[];
+};
+
+size_t true_fragment_bytes(void* buffer, size_t size) {
+    if (!added_fragment_bytes) return size; /* the sender is not that component */
+    struct fragment* fragment = (void*)((char*)buffer - offsetof(struct fragment, head));
+    if (fragment->segments->iov_base != fragment->body) die(EPROTO, "this Open MPI's fragments have an unknown form");
+    fragment->head.bytes = fragment->segments->iov_len;
+    return sizeof fragment->head + fragment->head.bytes;
 }
 
 /* At the second start of a long persistent buffered send, ob1 sends what its buffer pool happens to hold.

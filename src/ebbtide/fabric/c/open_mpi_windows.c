@@ -2,7 +2,7 @@
 #include "fabric.h"
 #include <stdlib.h>
 
-enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 64, LARGEST_PAIR_BYTES = 32 };
+enum { SUCCESS = 0, FRAGMENT_BYTES = 8192, HEAD_BYTES = 64, LARGEST_PAIR_BYTES = 32, COPIED_PIECE_BYTES = 64 << 10 };
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, caller)->call)(__VA_ARGS__)
 
 /* It answers a compare-and-swap with a blocking send, from within a poll and while it holds the window's lock. That
@@ -54,6 +54,28 @@ EXPORT int ompi_osc_base_get_primitive_type_info(void* type, void** cell, uint32
     return CALL(PMPI_Type_size, type, cells);
 }
 
+/* Open MPI copies between unlike datatypes in pieces of 64 KiB, and can lose the last. With one piece, it cannot. */
+static int copy_cells(void* from, int from_count, void* from_type, void* to, int to_count, void* to_type, void* caller) {
+    void* packed_type = mpi_object("ompi_mpi_packed", caller);
+    int64_t bytes;
+    CALL(PMPI_Type_size_x, from_type, &bytes);
+    if ((bytes *= from_count) <= COPIED_PIECE_BYTES || bytes > INT32_MAX || from_type == to_type)
+        return CALL(ompi_datatype_sndrcv, from, from_count, from_type, to, to_count, to_type);
+    char* packed = allocate(bytes);
+    int error = CALL(ompi_datatype_sndrcv, from, from_count, from_type, packed, (int)bytes, packed_type)
+                    ?: CALL(ompi_datatype_sndrcv, packed, (int)bytes, packed_type, to, to_count, to_type);
+    free(packed);
+    return error;
+}
+
+/* This serves a Put or a Get of a rank's own window. */
+EXPORT int ompi_datatype_sndrcv(void* from, int from_count, void* from_type, void* to, int to_count, void* to_type) {
+    void* caller = __builtin_return_address(0);
+    const struct binding* copy = bind_call(__func__, NULL, caller);
+    if (copy->is_from_pt2pt) return copy_cells(from, from_count, from_type, to, to_count, to_type, caller);
+    return ((int (*)())copy->call)(from, from_count, from_type, to, to_count, to_type);
+}
+
 static int reduce_pairs(void* origin, int origin_count, void* origin_type, void* target, int count, void* type,
                         void* operation, void* caller) {
     void* pair;
@@ -61,10 +83,10 @@ static int reduce_pairs(void* origin, int origin_count, void* origin_type, void*
     CALL(ompi_osc_base_get_primitive_type_info, type, &pair, &pairs);
     size_t room = (size_t)(pairs *= count) * LARGEST_PAIR_BYTES;
     char *given = allocate(2 * room + 1), *held = given + room;
-    int error = CALL(ompi_datatype_sndrcv, origin, origin_count, origin_type, given, pairs, pair)
-                    ?: CALL(ompi_datatype_sndrcv, target, count, type, held, pairs, pair)
+    int error = copy_cells(origin, origin_count, origin_type, given, pairs, pair, caller)
+                    ?: copy_cells(target, count, type, held, pairs, pair, caller)
                     ?: CALL(PMPI_Reduce_local, given, held, pairs, pair, operation)
-                    ?: CALL(ompi_datatype_sndrcv, held, pairs, pair, target, count, type);
+                    ?: copy_cells(held, pairs, pair, target, count, type, caller);
     free(given);
     return error;
 }
@@ -99,6 +121,13 @@ struct walk {
     struct iovec left;
 };
 
+static struct walk start_walk(intptr_t buffer, int count, intptr_t type, void* caller) {
+    void* (*make_convertor)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
+    struct walk walk = {make_convertor(*(int*)mpi_object("opal_local_arch", caller), 0)};
+    CALL(opal_convertor_prepare_for_send, walk.convertor, type, (size_t)count, buffer);
+    return walk;
+}
+
 static size_t run_bytes(struct walk* walk, void* caller) {
     if (!walk->left.iov_len) CALL(opal_convertor_raw, walk->convertor, &walk->left, &(uint32_t){1}, &(size_t){0});
     return walk->left.iov_len;
@@ -109,19 +138,23 @@ static void pass(struct walk* walk, int64_t bytes, void* caller) {
         walk->left = (struct iovec){(char*)walk->left.iov_base + step, walk->left.iov_len - step};
 }
 
+/* Whether the cells lie as they would when packed. Sizes and extents cannot tell, since a shuffle leaves them alone. */
+static bool is_one_run(int count, void* type, int64_t bytes, void* caller) {
+    struct walk walk = start_walk(0, count, (intptr_t)type, caller);
+    bool is_one = (int64_t)run_bytes(&walk, caller) == bytes && !walk.left.iov_base;
+    free(walk.convertor);
+    return is_one;
+}
+
 /* Each part has runs of cells that are contiguous in all three buffers, and fits one fragment with their description.
  * A pair with padding is a run of its own. */
 static int make_parts(const intptr_t given[12], void* cell, int64_t cell_bytes, bool is_padded, bool has_origin, void* caller) {
     void *types[BUFFERS], *places[BUFFERS][MOST_RUNS];
-    void* (*make_convertor)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
     const intptr_t *origin = given + (has_origin ? 0 : 3), *result = given[5] ? given + 3 : origin;
     const intptr_t* whole[BUFFERS] = {origin, result, (intptr_t[]){0, given[8], given[9]}};
     struct walk walks[BUFFERS] = {0};
     int lengths[MOST_RUNS], runs, error = SUCCESS;
-    for (int i = 0; i < BUFFERS; i++) {
-        walks[i].convertor = make_convertor(*(int*)mpi_object("opal_local_arch", caller), 0);
-        CALL(opal_convertor_prepare_for_send, walks[i].convertor, whole[i][2], (size_t)(int)whole[i][1], whole[i][0]);
-    }
+    for (int i = 0; i < BUFFERS; i++) walks[i] = start_walk(whole[i][0], whole[i][1], whole[i][2], caller);
     do {
         int64_t room = FRAGMENT_BYTES / 2;
         for (runs = 0; runs < MOST_RUNS && room >= cell_bytes; runs++) {
@@ -163,7 +196,7 @@ static bool is_own_rank(int rank, void* window, void* caller) {
  * An Accumulate has no datatype for a result. */
 bool accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bool must_complete) {
     void *caller = mpi->call, *type = (void*)given[9], *operation = (void*)given[10], *cell = NULL;
-    int64_t size, cell_bytes, first_cell, extent, true_extent;
+    int64_t size, cell_bytes, extent;
     int rank = given[6], count = given[8];
     if (!mpi->open_mpi_world || rank < 0 || count <= 0 || !type || CALL(PMPI_Type_size_x, type, &size) || !size) return false;
     if (CALL(ompi_osc_base_get_primitive_type_info, type, &cell, &(uint32_t){0}) || !cell) return false;
@@ -171,13 +204,11 @@ bool accumulate_in_parts(const struct binding* mpi, const intptr_t given[12], bo
     CALL(PMPI_Type_get_extent, cell, &(int64_t){0}, &extent);
     bool is_padded = cell_bytes != extent;
     if (type == cell && !is_padded) return false;
-    CALL(PMPI_Type_get_extent, type, &(int64_t){0}, &extent);
-    CALL(PMPI_Type_get_true_extent, type, &first_cell, &true_extent);
     bool has_origin = operation != mpi_object("ompi_mpi_op_no_op", caller);
-    bool has_gaps = first_cell || true_extent != size || (count != 1 && extent != size);
     int64_t bytes = HEAD_BYTES + CALL(ompi_datatype_pack_description_length, type);
-    if (has_origin && (is_padded || (given[5] && has_gaps))) bytes += size * count;
-    if (bytes <= FRAGMENT_BYTES || is_own_rank(rank, (void*)given[11], caller)) return false;
+    if (bytes + size * count <= FRAGMENT_BYTES) return false;
+    bool mixes_cells = has_origin && (is_padded || (given[5] && !is_one_run(count, type, size * count, caller)));
+    if ((bytes <= FRAGMENT_BYTES && !mixes_cells) || is_own_rank(rank, (void*)given[11], caller)) return false;
     if (make_parts(given, cell, cell_bytes, is_padded, has_origin, caller) || (must_complete && CALL(PMPI_Win_flush, rank, given[11])))
         die(EINVAL, "a part of an accumulation has failed");
     return true;

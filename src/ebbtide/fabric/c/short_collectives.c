@@ -2,19 +2,21 @@
  *
  * Members send their operands to their group's leader, the leaders tell each other, and each leader tells its members.
  * Every rank then combines all the operands by itself, with MPI's own operation and in the order in which MPICH would
- * have, so the bits are MPICH's. The groups depend only on the number of ranks. See journal/short-collectives.md.
+ * have, and rounds each step as the rank would that MPICH gives it to. So the bits are MPICH's.
+ * The groups depend only on the number of ranks. See journal/short-collectives.md.
  */
 #include "fabric.h"
 #include "libfabric_abi.h"
+#include "rounding.h"
 #include <sched.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <unistd.h>
 
 enum { WORLD = 0x44000000, COMM_NULL = 0x04000000, STREAM_NULL = 0x3c000000, INT = 0x4c000405, IN_PLACE = -1 };
 enum { PREDEFINED_TYPE = 0x4c, FIRST_OPERATION = 0x58000001, LAST_OPERATION = 0x5800000c }; /* MPI_MAX to MPI_MAXLOC */
 enum { MOST_RANKS = 256, MOST_BYTES = 4096 }; /* of all operands together */
+enum { MOST_ALIGNMENT = 16 };
 #define CALL(name, ...) ((int (*)())bind_call(#name, NULL, mpi->call)->call)(__VA_ARGS__)
 
 struct team { /* a communicator's ranks */
@@ -24,15 +26,13 @@ struct team { /* a communicator's ranks */
 };
 
 PER_THREAD int freeing_depth;
-static bool is_allowed;
+static bool is_allowed, sends_rounding;
 
-/* Every rank must decide alike. The jobs of earlier releases lack our variable, and MPICH's own may change its order. */
+/* Every rank must decide alike, also in a job that an earlier release began. Our variable is 1 in those of 0.6.0. */
 void choose_collectives(void) {
-    is_allowed = getenv("EBBTIDE_SHORT_COLLECTIVES");
-    for (char** variable = environ; *variable; variable++) {
-        bool is_mpichs = !strncmp(*variable, "MPIR_", strlen("MPIR_")) || !strncmp(*variable, "MPICH_", strlen("MPICH_"));
-        if (is_mpichs && (strstr(*variable, "ALLREDUCE") || strstr(*variable, "_COLL"))) is_allowed = false;
-    }
+    const char* version = getenv("EBBTIDE_SHORT_COLLECTIVES");
+    is_allowed = version && !environment_sets_order();
+    sends_rounding = version && strcmp(version, "1");
 }
 
 static bool is_order_known(const struct binding* mpi) {
@@ -175,17 +175,25 @@ bool short_barrier(const struct binding* mpi, int communicator) {
 
 struct reduction {
     int (*apply)(const void* in, void* in_out, int count, int type, int operation);
-    char* operands;
-    int bytes, cell_bytes, type, operation;
-    int places, folded;
+    char* operands; /* each is followed by its rank's rounding */
+    int stride, bytes, cell_bytes, type, operation;
+    int rank, places, folded;
     int error;
 };
 
+/* Under MPICH, the rank `into` takes this step. */
 static void apply(struct reduction* reduction, int from, int into, int first_cell, int cells) {
     char* start = reduction->operands + first_cell * reduction->cell_bytes;
+    char *given = start + from * reduction->stride, *held = start + into * reduction->stride;
     if (reduction->error) return;
-    reduction->error = reduction->apply(start + from * reduction->bytes, start + into * reduction->bytes, cells,
-                                        reduction->type, reduction->operation);
+#define APPLY reduction->error = reduction->apply(given, held, cells, reduction->type, reduction->operation)
+    if (into == reduction->rank || !sends_rounding) {
+        APPLY;
+        return;
+    }
+    struct rounding theirs;
+    memcpy(&theirs, reduction->operands + into * reduction->stride + reduction->bytes, sizeof theirs);
+    AS_ROUNDED_BY(theirs, APPLY);
 }
 
 static int rank_at(const struct reduction* reduction, int place) { return place + smaller(place + 1, reduction->folded); }
@@ -196,7 +204,7 @@ static void combine(struct reduction* reduction, int place, int first_cell, int 
         for (int into = place % (2 * gap); into < reduction->places; into += 2 * gap)
             apply(reduction, rank_at(reduction, into ^ gap), rank_at(reduction, into), first_cell, cells);
     int offset = first_cell * reduction->cell_bytes;
-    const char* combined = reduction->operands + rank_at(reduction, place) * reduction->bytes;
+    const char* combined = reduction->operands + rank_at(reduction, place) * reduction->stride;
     memcpy(result + offset, combined + offset, cells * reduction->cell_bytes);
 }
 
@@ -210,24 +218,39 @@ static void combine_by_blocks(struct reduction* reduction, int count, char* resu
     }
 }
 
+/* A scan of no cells sends nothing. MPICH checks that the operation suits the type, and tells the communicator's handler. */
+static int check_operation(const struct binding* mpi, int type, int operation, int communicator) {
+    static _Atomic int suitable[256][LAST_OPERATION - FIRST_OPERATION + 1];
+    _Atomic int* known = &suitable[type & 0xff][operation - FIRST_OPERATION];
+    int error = *known == type ? 0 : CALL(PMPI_Scan, &(char){0}, &(char){0}, 0, type, operation, communicator);
+    if (!error && *known != type) *known = type;
+    return error;
+}
+
 bool short_allreduce(const struct binding* mpi, const void* sent, void* result, int64_t count, int type, int operation,
                      int communicator, int* error) {
     int cell_bytes = type >> 8 & 0xff;
     bool is_predefined = type >> 24 == PREDEFINED_TYPE && operation >= FIRST_OPERATION && operation <= LAST_OPERATION;
-    if (!is_predefined || !cell_bytes || !sent || !result) return false;
+    if (!is_predefined || !cell_bytes || program_sets_order) return false;
+    if (!sent || !result || sent == result || (intptr_t)result == IN_PLACE) return false; /* which MPICH reports */
     if (count <= 0 || count > MOST_BYTES / cell_bytes / 2) return false;
     struct team world;
     const struct team* team = find_team(mpi, communicator, &world);
     int bytes = count * cell_bytes;
     if (!team || bytes * team->size > MOST_BYTES) return false;
+    if ((*error = check_operation(mpi, type, operation, communicator))) return true;
 
-    _Alignas(CACHE_LINE) char operands[MOST_BYTES];
-    memcpy(operands + team->rank * bytes, (intptr_t)sent == IN_PLACE ? result : sent, bytes);
-    gather(mpi, &(struct gathering){team, operands, bytes});
+    _Alignas(CACHE_LINE) char operands[MOST_BYTES + MOST_RANKS * MOST_ALIGNMENT];
+    struct rounding rounding = own_rounding();
+    int stride = bytes + (sends_rounding ? clamp(cell_bytes, sizeof rounding, MOST_ALIGNMENT) : 0);
+    char* operand = memset(operands + team->rank * stride, 0, stride);
+    memcpy(operand, (intptr_t)sent == IN_PLACE ? result : sent, bytes);
+    if (sends_rounding) memcpy(operand + bytes, &rounding, sizeof rounding);
+    gather(mpi, &(struct gathering){team, operands, stride});
 
     int places = 1 << (31 - __builtin_clz(team->size)), folded = team->size - places;
-    struct reduction reduction = {bind_call("PMPI_Reduce_local", NULL, mpi->call)->call, operands, bytes, cell_bytes, type,
-                                  operation, places, folded};
+    struct reduction reduction = {bind_call("PMPI_Reduce_local", NULL, mpi->call)->call, operands, stride, bytes, cell_bytes,
+                                  type, operation, team->rank, places, folded};
     for (int pair = 0; pair < folded; pair++) apply(&reduction, 2 * pair, 2 * pair + 1, 0, count);
     if (bytes > 8 && count >= places) combine_by_blocks(&reduction, count, result);
     else combine(&reduction, team->rank < 2 * folded ? team->rank / 2 : team->rank - folded, 0, count, result);
