@@ -11,7 +11,8 @@ from typing import Any
 
 import numpy as np
 
-from ebbtide.job.fingerprints import MOST_OBJECTS, Walk, is_own, walk
+from ebbtide.job.fingerprints import MOST_OBJECTS, Walk, walk
+from ebbtide.job.introspection import dictionary_of, is_own
 
 # Any other package, and the user's compiled code, may keep a generator or a setting where no fingerprint sees it.
 _WITHOUT_HIDDEN_STATE = (
@@ -53,11 +54,11 @@ def _may_hide_state(one: Any) -> bool:
     if type(one) is CodeType:  # those packages still have settings
         return any(map(_SETTER.fullmatch, one.co_names))
     if issubclass(type(one), ModuleType):
-        name = vars(one).get("__name__")
+        name = dictionary_of(one).get("__name__")
     else:
         name = (one if issubclass(type(one), type | FunctionType | BuiltinFunctionType) else type(one)).__module__
     if name is None:  # a built-in method, whose object is judged apart
         return False
     if is_own(module := sys.modules.get(name)):
-        return not vars(module).get("__file__", ".py").endswith(".py")
+        return not dictionary_of(module).get("__file__", ".py").endswith(".py")
     return name.partition(".")[0].lstrip("_") not in _WITHOUT_HIDDEN_STATE.split()

@@ -12,7 +12,9 @@ import numpy as np
 
 from ebbtide.job import sharing
 from ebbtide.job.api import JobError
-from ebbtide.job.fingerprints import MOST_OBJECTS, PLAIN, Walk, is_own, walk
+from ebbtide.job.fingerprints import MOST_OBJECTS, PLAIN, Walk, walk
+from ebbtide.job.introspection import is_own
+from ebbtide.job.piecewise import owner
 
 T = TypeVar("T")
 _TOOLS = ("SuperLU", "lock", "RLock", "Connection")  # `once` keeps these, though it cannot see into them
@@ -90,11 +92,11 @@ def _all_in(value: object) -> Walk:
 
 def _ties(sees: Walk, args: tuple[Any, ...], holds: Walk) -> list[tuple[int, int]]:
     """The place and address of each input that the value holds or views. An equal copy cannot stand in for those."""
-    held = {id(_owner(one)) for one in holds.objects}
+    held = {id(owner(one)) for one in holds.objects}
     return [
-        (place, one.ctypes.data if isinstance(one, np.ndarray) else id(one))
+        (place, one.ctypes.data if issubclass(type(one), np.ndarray) else id(one))
         for place, one in enumerate(sees.objects + _all_in(args).objects)
-        if _can_change(one) and id(_owner(one)) in held
+        if _can_change(one) and id(owner(one)) in held
     ]
 
 
@@ -103,18 +105,9 @@ def _can_change(one: object) -> bool:
     return one is not None and not callable(one) and kind.__hash__ in (None, object.__hash__)
 
 
-def _owner(one: Any) -> object:
-    """The object that has allocated an array's memory."""
-    while isinstance(one, np.ndarray | memoryview) or type(one).__name__ == "DummyArray":  # that of `as_strided`
-        if (base := one.obj if isinstance(one, memoryview) else one.base) is None:
-            break
-        one = base
-    return one
-
-
 def _size(value: object, holds: Walk) -> int:
     plain = [one for one in (value, *gc.get_referents(value, *holds.objects)) if type(one) in PLAIN]
-    parts = {id(one): one for one in map(_owner, holds.objects + plain)}
+    parts = {id(one): one for one in map(owner, holds.objects + plain)}
     return _CALL_BYTES + sum(map(sys.getsizeof, parts.values())) + _TOOL_BYTES * len(holds.unreadable)
 
 

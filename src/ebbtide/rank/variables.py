@@ -16,7 +16,8 @@ import msgspec
 import numpy as np
 
 from ebbtide.job.api import Block, Job
-from ebbtide.job.fingerprints import fingerprint, is_own, public_globals
+from ebbtide.job.fingerprints import Look, fingerprint
+from ebbtide.job.introspection import attributes_of, dictionary_of, is_own, public_globals
 from ebbtide.job.loading.user_code import is_users_file
 
 FORMAT = 4  # the first byte of a stored list of names. Up to 3, the piece held pickles, which nothing reads.
@@ -33,11 +34,10 @@ class Variables:
         self._changed: list[str] = []
 
     def _fingerprints(self) -> dict[str, bytes | None]:
-        state: Any = object.__getstate__(self._job)
-        attributes = vars(self._job) | (state[1] if isinstance(state, tuple) else {})  # the latter are in slots
-        roots: dict[str, Any] = {f"self.{name}": value for name, value in attributes.items()}
+        roots: dict[str, Any] = {f"self.{name}": value for name, value in attributes_of(self._job).items()}
         for module in filter(is_own, list(sys.modules.values())):
-            prefix = "" if module.__name__ == "__main__" else f"{module.__name__}."
+            module_name = dictionary_of(module).get("__name__")
+            prefix = "" if module_name == "__main__" else f"{module_name}."
             roots |= {prefix + name: value for name, value in public_globals(module).items()}
         for name, value in vars(self._block).items():
             if name not in self._blocks_own:
@@ -51,7 +51,7 @@ class Variables:
         }
         mapped = {line.split(maxsplit=5)[-1] for line in Path("/proc/self/maps").read_text().splitlines()}
         libraries = [path for path in mapped if path.endswith(".so") and is_users_file(path) and "/lib/" not in path]
-        found = {name: fingerprint(value) for name, value in roots.items()}
+        found = {name: fingerprint(value, look=Look.FOR_A_CHECKPOINT) for name, value in roots.items()}
         unreadable = [name for name in found if not found[name].is_whole] + list(map(os.path.basename, libraries))
         return {name: found[name].digest for name in found} | dict.fromkeys(unreadable)
 
