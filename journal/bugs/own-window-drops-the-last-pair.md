@@ -6,7 +6,7 @@ Status: fixed
 
 **Cause.** `ompi_datatype_sndrcv` copies between unlike datatypes in pieces of 64 KiB, and can end before the last. Our reduction of padded pairs used it. So do `pt2pt`'s own `MPI_Put` and `MPI_Get`, which can lose their end under `mpiexec` too.
 
-**Fix.** Both now pack the whole transfer and unpack it. Above 2 GiB, Open MPI's own copy remains, since its packed counts are 32 bits.
+**Fix.** Both now pack the whole transfer and unpack it.
 
 **Cost.** Such a copy of over 64 KiB takes a buffer of its own size while it lasts. Its time was not measured.
 

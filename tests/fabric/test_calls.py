@@ -40,7 +40,7 @@ def test_long_records_arrive_whole_through_the_standard_abi(build):
     assert run_ranks([build("rare_calls.c", "-mpi-abi"), "long_records"], 2) == ["done\n"] * 2
 
 
-@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions", "to_itself"])
+@pytest.mark.parametrize("name", ["cancel", "fork_in_handler", "sessions", "sum_in_a_callback", "to_itself"])
 def test_a_rare_call_works_under_mpich(build, name):
     assert run_ranks([build("rare_calls.c"), name], 2, machines=2) == ["done\n"] * 2
 

@@ -8,12 +8,18 @@ import ctypes
 import gc
 import io
 import sys
+import time
 import weakref
 from contextlib import suppress
 from typing import IO, Any
 
 _written = weakref.WeakKeyDictionary[IO[Any], None]()  # unlike a set, it keeps the order
-_libc = ctypes.CDLL(None)
+_process = ctypes.CDLL(None)
+_HDF5_PATIENCE_S = 1.0
+
+
+class _Hdf5:
+    was_busy = False  # at the last flush
 
 
 def note_open_file(stream: IO[Any]) -> None:
@@ -27,7 +33,7 @@ def flush_open_files() -> None:
         with suppress(OSError, ValueError):  # it is closed; or the job's next write will meet the same error
             if stream := reference():
                 stream.flush()
-    _libc.fflush(None)
+    _process.ebbtide_flush_c_streams()
     if hasattr(h5py := sys.modules.get("h5py"), "File"):
         _flush_hdf5(h5py)
 
@@ -48,6 +54,22 @@ def _is_compressed(stream: object) -> bool:
 
 
 def _flush_hdf5(h5py: Any) -> None:
+    """Holds h5py's lock, so that no thread closes a file meanwhile.
+
+    A thread keeps that lock while it runs a callback, and may wait there for the next step. So this gives up in time.
+    """
+    lock, deadline = h5py._objects.phil, time.monotonic() + (0 if _Hdf5.was_busy else _HDF5_PATIENCE_S)
+    while not (is_locked := lock.acquire(False)) and time.monotonic() < deadline:
+        time.sleep(0.001)
+    _Hdf5.was_busy = not is_locked
+    if is_locked:
+        try:
+            _flush_hdf5_files(h5py)
+        finally:
+            lock.release()
+
+
+def _flush_hdf5_files(h5py: Any) -> None:
     """A file stays open for as long as any of its members. With MPI's driver, all ranks would have to flush it."""
     members = h5py.h5f.get_obj_ids(types=h5py.h5f.OBJ_FILE | h5py.h5f.OBJ_GROUP | h5py.h5f.OBJ_DATASET)
     for file in map(h5py.h5i.get_file_id, {member.fileno: member for member in members}.values()):

@@ -43,7 +43,7 @@ class _Send(Request):
 
     def Wait(self) -> None:
         self._hook.admit()
-        self._wire.complete([self._peer])
+        self._wire.let_go([self._peer])
 
 
 class _Receive(Request, msgspec.Struct, eq=False):
@@ -116,7 +116,7 @@ class PointToPoint(Group):
         self._send_values(zip(partners, outgoing.values(), strict=True), EXCHANGED)
         wanted = outgoing if sources is None else dict.fromkeys(map(self._rank, sources))
         received = {source: self._receive_value(source, EXCHANGED) for source in wanted}
-        self._wire.complete(partners)
+        self._wire.let_go(partners)
         return received
 
     def send(self, obj: Any, dest: Peer, tag: int = 0) -> None:
@@ -141,7 +141,7 @@ class PointToPoint(Group):
         if destination:
             self._send_values([(destination[0], sendobj)], destination[1])
         received = self._receive_value(*origin) if origin else None
-        self._wire.complete(destination[:1] if destination else ())
+        self._wire.let_go(destination[:1] if destination else ())
         return received
 
     def _send_array(self, array: Array, address: Address, copy: bool) -> bool:
@@ -235,4 +235,4 @@ class PointToPoint(Group):
             if self._hook.filling:
                 self._free_cells(target)
             self._receive_array(target, origin)
-        self._wire.complete(destination[:1] if destination else ())
+        self._wire.let_go(destination[:1] if destination else ())

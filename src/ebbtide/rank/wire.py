@@ -84,6 +84,15 @@ class Wire:
                     native.library().ebbtide_flush(block)
                     del unsent[block]
 
+    def let_go(self, peers: Iterable[int]) -> None:
+        """Frees the bodies that were posted to these ranks. It waits only while their receivers are taking them."""
+        if unsent := self._hook.unsent:
+            for block in map(self.members.__getitem__, peers):
+                if block in unsent and native.library().ebbtide_let_go(block):
+                    unsent[block].clear()  # the library has copies, which must still leave before the hook ends
+                else:
+                    unsent.pop(block, None)
+
     def take(
         self, peer: int, tag: int, room: Callable[[bytes, int], memoryview | None] | None = None
     ) -> tuple[bytes, Buffer]:

@@ -320,6 +320,24 @@ static void shuffled_rows(void) {
     MPI_Win_free(&window);
 }
 
+static int sum_on_another(MPI_Comm freed, int key, void* other, void* unused) {
+    int sum;
+    MPI_Allreduce(&(int){1}, &sum, 1, MPI_INT, MPI_SUM, *(MPI_Comm*)other);
+    assert(sum == 2);
+    return MPI_SUCCESS;
+}
+
+/* Only rank 0 makes its call from within MPI_Comm_free. */
+static void sum_in_a_callback(void) {
+    MPI_Comm users, librarys;
+    int key;
+    MPI_Comm_dup(MPI_COMM_WORLD, &users), MPI_Comm_dup(MPI_COMM_WORLD, &librarys);
+    MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, sum_on_another, &key, NULL);
+    if (rank == 0) MPI_Comm_set_attr(users, key, &librarys);
+    MPI_Comm_free(&users);
+    if (rank != 0) sum_on_another(users, key, &librarys, NULL);
+}
+
 static void sessions(void) {
 #if MPI_VERSION >= 4
     for (int stage = 1, sum; stage <= 3; stage++) {
@@ -346,7 +364,8 @@ int main(int count, char** arguments) {
         assert(DO(cancel) || DO(contend) || DO(fork_in_handler) || DO(get_accumulate) || DO(send_first) ||
                DO(start_all) || DO(meet_in_finalize) || DO(finalize_in_handler) || DO(fetch_in_order) ||
                DO(finalize_in_a_nap) || DO(scattered) || DO(padded_pairs) || DO(to_itself) || DO(split_writes) ||
-               DO(long_records) || DO(long_complex) || DO(rotate) || DO(own_pairs) || DO(shuffled_rows));
+               DO(long_records) || DO(long_complex) || DO(rotate) || DO(own_pairs) || DO(shuffled_rows) ||
+               DO(sum_in_a_callback));
         MPI_Finalize();
     }
     puts("done");

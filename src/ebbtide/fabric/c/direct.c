@@ -44,7 +44,36 @@ static bool has_open_receives(int unused) { return open_direct_receives; }
 
 void ebbtide_await(void) { wait_while(has_open_receives, 0); }
 
-void ebbtide_flush(int to) { wait_while(has_outgoing, to); }
+static bool is_stalled[MAX_RANKS]; /* since the last flush, so further sends need not wait to find that out */
+
+void ebbtide_flush(int to) {
+    wait_while(has_outgoing, to);
+    is_stalled[to] = false;
+}
+
+/* A receiver reads only within its calls. To copy at once would cost a message to a busy one twice its memory. */
+enum { PATIENCE_NS = 200 * MILLISECOND };
+static struct look { int64_t at_ns, bytes; } last_look;
+
+static bool is_leaving(int to) {
+    if (!has_outgoing(to)) return false;
+    if (!is_stalled[to] && now_ns() - last_look.at_ns >= PATIENCE_NS) {
+        is_stalled[to] = outgoing_bytes(to) == last_look.bytes;
+        last_look = (struct look){now_ns(), outgoing_bytes(to)};
+    }
+    if (is_stalled[to]) copy_direct_sends(to);
+    return !is_stalled[to];
+}
+
+int ebbtide_let_go(int to) {
+    last_look = (struct look){now_ns(), -1};
+    wait_while(is_leaving, to);
+    if (!is_stalled[to]) return false;
+    lock();
+    end_wait();
+    unlock();
+    return true;
+}
 
 void ebbtide_put_back(int from, uint64_t tag, char* bytes, int64_t size) {
     lock();

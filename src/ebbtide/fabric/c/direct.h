@@ -8,6 +8,8 @@
 /* Never waits. Returns whether bytes are left over, which must stay as they are until a flush unless `copies`. */
 EXPORT bool ebbtide_send(int to, uint64_t tag, char* bytes, int64_t size, bool copies);
 EXPORT void ebbtide_flush(int to);
+/* Frees the caller's bytes as a flush does, but copies them once the receiver takes none. Returns whether it has. */
+EXPORT int ebbtide_let_go(int to);
 
 /* Gives a message its room, and reads what has come if it `polls`. Returns whether all rooms are full. If not,
  * `ebbtide_await` must follow. */

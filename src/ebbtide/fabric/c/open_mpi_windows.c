@@ -54,18 +54,25 @@ EXPORT int ompi_osc_base_get_primitive_type_info(void* type, void** cell, uint32
     return CALL(PMPI_Type_size, type, cells);
 }
 
+static void* new_convertor(void* caller) {
+    void* (*create)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
+    return create(*(int*)mpi_object("opal_local_arch", caller), 0);
+}
+
 /* Open MPI copies between unlike datatypes in pieces of 64 KiB, and can lose the last. With one piece, it cannot. */
 static int copy_cells(void* from, int from_count, void* from_type, void* to, int to_count, void* to_type, void* caller) {
-    void* packed_type = mpi_object("ompi_mpi_packed", caller);
-    int64_t bytes;
-    CALL(PMPI_Type_size_x, from_type, &bytes);
-    if ((bytes *= from_count) <= COPIED_PIECE_BYTES || bytes > INT32_MAX || from_type == to_type)
+    int64_t bytes, room;
+    CALL(PMPI_Type_size_x, from_type, &bytes), CALL(PMPI_Type_size_x, to_type, &room);
+    bytes *= from_count, room *= to_count;
+    if (bytes <= COPIED_PIECE_BYTES || bytes > room || from_type == to_type)
         return CALL(ompi_datatype_sndrcv, from, from_count, from_type, to, to_count, to_type);
-    char* packed = allocate(bytes);
-    int error = CALL(ompi_datatype_sndrcv, from, from_count, from_type, packed, (int)bytes, packed_type)
-                    ?: CALL(ompi_datatype_sndrcv, packed, (int)bytes, packed_type, to, to_count, to_type);
-    free(packed);
-    return error;
+    void *packer = new_convertor(caller), *unpacker = new_convertor(caller), *packed = allocate(bytes);
+    CALL(opal_convertor_prepare_for_send, packer, from_type, (size_t)from_count, from);
+    CALL(opal_convertor_prepare_for_recv, unpacker, to_type, (size_t)to_count, to);
+    CALL(opal_convertor_pack, packer, &(struct iovec){packed, bytes}, &(uint32_t){1}, &(size_t){bytes});
+    CALL(opal_convertor_unpack, unpacker, &(struct iovec){packed, bytes}, &(uint32_t){1}, &(size_t){bytes});
+    free(packer), free(unpacker), free(packed);
+    return SUCCESS;
 }
 
 /* This serves a Put or a Get of a rank's own window. */
@@ -122,8 +129,7 @@ struct walk {
 };
 
 static struct walk start_walk(intptr_t buffer, int count, intptr_t type, void* caller) {
-    void* (*make_convertor)(int architecture, int mode) = bind_call("opal_convertor_create", NULL, caller)->call;
-    struct walk walk = {make_convertor(*(int*)mpi_object("opal_local_arch", caller), 0)};
+    struct walk walk = {new_convertor(caller)};
     CALL(opal_convertor_prepare_for_send, walk.convertor, type, (size_t)count, buffer);
     return walk;
 }

@@ -37,6 +37,13 @@ static bool push(int to) {
     return has_moved;
 }
 
+static void copy_the_rest(struct operation* send) {
+    const char* given = send->asked.buffer;
+    int64_t gone = larger(send->done_bytes - (int64_t)sizeof send->envelope, 0);
+    if (send->asked.size) memcpy(own_buffer(send) + gone, given + gone, send->asked.size - gone);
+    send->asked.flags |= FI_INJECT;
+}
+
 void post_send(struct transfer asked) {
     int to = asked.peer;
     struct operation* send = new_operation(asked);
@@ -52,8 +59,7 @@ void post_send(struct transfer asked) {
     append(&outgoing[to], send);
     if (!is_backlogged) push(to);
     if (!has_outgoing(to)) return;
-    int64_t gone = larger(send->done_bytes - (int64_t)sizeof send->envelope, 0);
-    if (asked.flags & FI_INJECT && asked.size) memcpy(own_buffer(send) + gone, asked.buffer + gone, asked.size - gone);
+    if (asked.flags & FI_INJECT) copy_the_rest(send);
     if (is_backlogged) return;
     backlog[backlog_count++] = to;
     call_keeper();
@@ -61,6 +67,18 @@ void post_send(struct transfer asked) {
 
 bool has_backlog(void) { return backlog_count; }
 bool has_outgoing(int to) { return outgoing[to].first; }
+
+int64_t outgoing_bytes(int to) {
+    int64_t bytes = 0;
+    for (struct operation* send = outgoing[to].first; send; send = send->next)
+        bytes += sizeof send->envelope + send->asked.size - send->done_bytes;
+    return bytes;
+}
+
+void copy_direct_sends(int to) {
+    for (struct operation* send = outgoing[to].first; send; send = send->next)
+        if (send->asked.channel == DIRECT && !(send->asked.flags & FI_INJECT)) copy_the_rest(send);
+}
 
 bool push_backlog(void) {
     bool has_moved = false;

@@ -25,14 +25,15 @@ struct team { /* a communicator's ranks */
     struct member { int job_rank, serial; } members[]; /* none for MPI_COMM_WORLD */
 };
 
-PER_THREAD int freeing_depth;
-static bool is_allowed, sends_rounding;
+PER_THREAD const struct freeing* freeing;
+static bool is_allowed;
+static bool is_of_0_6_0; /* whose ranks send no rounding, and leave every call in a callback to MPICH */
 
 /* Every rank must decide alike, also in a job that an earlier release began. Our variable is 1 in those of 0.6.0. */
 void choose_collectives(void) {
     const char* version = getenv("EBBTIDE_SHORT_COLLECTIVES");
     is_allowed = version && !environment_sets_order();
-    sends_rounding = version && strcmp(version, "1");
+    is_of_0_6_0 = version && !strcmp(version, "1");
 }
 
 static bool is_order_known(const struct binding* mpi) {
@@ -78,7 +79,13 @@ static struct team* meet(const struct binding* mpi, int communicator) {
     return team;
 }
 
-/* MPICH's list of attributes cannot be used while it runs their callbacks, which may make collective calls. */
+/* A communicator's list of attributes cannot be used while MPICH runs their callbacks, which may make collective calls. */
+static bool is_being_freed(int communicator) {
+    const struct freeing* one = freeing;
+    while (one && one->communicator != communicator) one = one->outer;
+    return one;
+}
+
 static const struct team* find_team(const struct binding* mpi, int communicator, struct team* world) {
     static _Atomic enum { UNASKED, KNOWN, UNKNOWN } order;
     if (!mpi->get_status || !is_joined || !is_allowed || communicator == COMM_NULL) return NULL;
@@ -88,7 +95,7 @@ static const struct team* find_team(const struct binding* mpi, int communicator,
     if (communicator == WORLD) return job_ranks > 1 && job_ranks <= MOST_RANKS ? world : NULL;
     struct team* team;
     int key = attribute_key(mpi), is_found;
-    if (freeing_depth || CALL(PMPI_Comm_get_attr, communicator, key, &team, &is_found)) return NULL;
+    if (is_being_freed(communicator) || (freeing && is_of_0_6_0) || CALL(PMPI_Comm_get_attr, communicator, key, &team, &is_found)) return NULL;
     if (!is_found) CALL(PMPI_Comm_set_attr, communicator, key, team = meet(mpi, communicator));
     return team->size ? team : NULL;
 }
@@ -187,7 +194,7 @@ static void apply(struct reduction* reduction, int from, int into, int first_cel
     char *given = start + from * reduction->stride, *held = start + into * reduction->stride;
     if (reduction->error) return;
 #define APPLY reduction->error = reduction->apply(given, held, cells, reduction->type, reduction->operation)
-    if (into == reduction->rank || !sends_rounding) {
+    if (into == reduction->rank || is_of_0_6_0) {
         APPLY;
         return;
     }
@@ -242,10 +249,10 @@ bool short_allreduce(const struct binding* mpi, const void* sent, void* result, 
 
     _Alignas(CACHE_LINE) char operands[MOST_BYTES + MOST_RANKS * MOST_ALIGNMENT];
     struct rounding rounding = own_rounding();
-    int stride = bytes + (sends_rounding ? clamp(cell_bytes, sizeof rounding, MOST_ALIGNMENT) : 0);
+    int stride = bytes + (is_of_0_6_0 ? 0 : clamp(cell_bytes, sizeof rounding, MOST_ALIGNMENT));
     char* operand = memset(operands + team->rank * stride, 0, stride);
     memcpy(operand, (intptr_t)sent == IN_PLACE ? result : sent, bytes);
-    if (sends_rounding) memcpy(operand + bytes, &rounding, sizeof rounding);
+    if (!is_of_0_6_0) memcpy(operand + bytes, &rounding, sizeof rounding);
     gather(mpi, &(struct gathering){team, operands, stride});
 
     int places = 1 << (31 - __builtin_clz(team->size)), folded = team->size - places;
