@@ -111,6 +111,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [A stock MPI over our own libfabric](mpi-over-our-libfabric.md)
 - [Building the message library](building-the-message-library.md)
 - [Short collectives, and long messages](short-collectives.md)
+- [Drawn datatypes and calls](drawn-calls.md)
 - [Small messages between ranks that share a core](small-messages.md)
 - [Large messages between hosts](bulk-messages-between-hosts.md)
 - [Encrypting the links between ranks](encrypting-ranks-links.md)
@@ -150,6 +151,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 - [`ebbtide.run` takes a class, and carries nothing](run-takes-a-class.md)
 - [A Python job ships its whole folder, and is first built as a confined rank](whole-folder-and-confined-build.md)
 - [Starting new processes from something other than an image](starting-from-a-state.md)
+- [Looking at a rank without acting on it](looking-without-acting.md)
 - [Catching hidden state with `ebbtide check`](check.md)
 - [Layouts and dtypes in the capitalised calls](array-layouts.md)
 - [Workers that behave like `python job.py`](workers-like-scripts.md)
