@@ -51,7 +51,14 @@ def compare(mpi: Mpi, kind: str, seeds: range, ranks: int) -> None:
     assert len(ours) == len(seeds)
     assert not [report for report in ours if ": wrong [" in report]
 
-    plain = ["timeout", str(5 * PATIENCE_S), *mpi.mpiexec, "-n", str(ranks), *command]
+    plain = [
+        "timeout",
+        str(5 * PATIENCE_S if kind == "reduction" else PATIENCE_S),
+        *mpi.mpiexec,
+        "-n",
+        str(ranks),
+        *command,
+    ]
     done = subprocess.run(plain, env=os.environ | mpi.environment, capture_output=True, text=True)
     theirs = reports_in(done.stdout)
     # Under their own launchers, both MPIs get some transfers wrong, and a few of those write beyond their buffers.
