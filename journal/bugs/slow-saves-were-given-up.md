@@ -20,6 +20,8 @@ Trouble ends when the calls of its tasks succeed again. The same mistake was men
 - One failed write began a rescue again from its first rank, and a rescue first gave up the save in progress.
 - A stop whose ranks reached no boundary in time dropped the copy. So did an attempt that broke at its limit, or failed while it started.
 - A holder that was silent for 4 s cost the copy for good.
+- The time for which ranks may be refused also ran from the stop's start. After a long wait for an older save, one passing refusal called a suspension off,
+  and made `cancel` kill the ranks. The drawn stories found this.
 - `down --now` waited for the files of a job that could not be saved.
 
 **Tests.** `tests/sim/test_slow_stops.py` draws stops and faults during slow saves. `tests/runtime/test_uploading.py` has what counts as an advance.

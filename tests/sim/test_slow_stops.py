@@ -68,6 +68,15 @@ def logged(story):
     return "".join(line.text for _, line in job_of(story).log.lines)
 
 
+def runs_on(story, how, fault):
+    """A failure that was never reported is lost with its task. And model ranks refuse a capture now and then, which
+    calls a suspension off if their steps are too long for a second try.
+    """
+    if how == "suspend" and story.world.records.holder and story.record.state == "running":
+        return "called off, since it cannot be saved" in logged(story)
+    return how == "failure" and fault in ("dead coordinator", "dead worker") and story.record.term > 1
+
+
 def check_drawn_stop(seed):
     draw = random.Random(seed)
     how, fault = STOPS[seed % len(STOPS)], FAULTS[seed // len(STOPS) % len(FAULTS)]
@@ -82,14 +91,12 @@ def check_drawn_stop(seed):
         world.run(draw.uniform(2, upload_s))
         if not has_stopped(story):
             strike(story, fault)
-        # A failure that was never reported is lost with its coordinator, and the job then runs on.
-        may_run_on = how == "failure" and fault in ("dead coordinator", "dead worker")
-        world.until(lambda: has_stopped(story) or (may_run_on and story.record.term > 1), within_s=5 * upload_s + 200)
+        world.until(lambda: has_stopped(story) or runs_on(story, how, fault), within_s=5 * upload_s + 200)
         kept = (story.record.saved or 0) if has_stopped(story) else job_of(story).work.newest.iteration
         assert kept >= copied, (how, fault, model, upload_s)
 
 
-@pytest.mark.parametrize("seed", range(len(STOPS) * len(FAULTS)))
+@pytest.mark.parametrize("seed", range(3 * len(STOPS) * len(FAULTS)))
 def test_a_drawn_stop_saves_what_was_copied(seed):
     check_drawn_stop(seed)
 
@@ -114,6 +121,18 @@ def test_a_stop_ends_though_the_store_stays_full_and_says_what_it_drops(how, tel
     stop(story, how)
     world.until(lambda: has_stopped(story), within_s=400)
     assert f"its fast copy of iteration {copy.ref.iteration} is dropped" in logged(story)
+
+
+@pytest.mark.parametrize("how", ["suspend", "cancel"])
+def test_one_passing_refusal_after_a_long_wait_for_an_older_save_costs_nothing(how, tell):
+    story = tell(iterations=10_000, upload_s=100)
+    story.await_copies(2)
+    stop(story, how)
+    story.world.run(20)
+    refusals = ["a child is ending"]
+    workers(story)[0].ranks.habits.refusal = lambda *_: refusals.pop() if refusals else None
+    story.world.until(lambda: has_stopped(story), within_s=250)
+    assert not refusals and story.record.failed_ending is None
 
 
 def test_cancel_now_gives_up_a_save_that_advances(tell):

@@ -142,14 +142,13 @@ def _await_saving(client: Client, report: Callable[[str], None], waited: dict[st
     The controller ends a stop whose save no longer advances. The wait ends sooner if the store has no room for any of
     the jobs that are left, and then those are returned.
     """
-    full_since, began = None, time.monotonic()
+    full_since, savable_at = None, time.monotonic()
     while saving := [job for job in client.fleet().jobs if job.state == "suspending"]:
         for job in saving:
             waited[job.id] = waited[job.id][0] if job.id in waited else job.iteration, job.reason
-        if (
-            all(job.unsavable and job.stop_cause in ("shutdown", "request") for job in saving)
-            and time.monotonic() > began + UNSAVABLE_S
-        ):
+        if not all(job.unsavable and job.stop_cause in ("shutdown", "request") for job in saving):
+            savable_at = time.monotonic()
+        elif time.monotonic() > savable_at + UNSAVABLE_S:
             raise UnsavableError(
                 "the cluster is still up, and these jobs run on:\n"
                 + "".join(f"  {job.id}: {job.unsavable}\n" for job in saving)
