@@ -38,3 +38,10 @@ schedulers repeat theirs.
 
 `cancel` takes as long as its save, and a limit overruns by as much, also with no controller: a last save that advances renews its machines' leases.
 With a dead store and an unsaved copy, `cancel` waits `suspend_s`. A restore whose only holder is silent waits 30 s for it, in place of 4.
+
+A small job's stop takes as long as before. Three runs each, on four cores of a host with a load of 58 on 32, with two ranks and a store in a folder:
+
+| seconds | 0.6.0 | with this, and the [new sweeps](what-a-job-needs.md) |
+| --- | --- | --- |
+| `suspend --wait` | 1.82, 1.87, 2.61 | 1.85, 2.24, 1.26 |
+| `cancel` | 2.02, 1.52, 1.41 | 1.66, 1.89, 1.67 |

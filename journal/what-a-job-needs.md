@@ -24,4 +24,5 @@ The scrub keeps its own walk, since it needs every page's checksum and also cove
 ## The cost
 
 Each save now reads the oldest manifest and lists the job's streams, in the background. Before, it did so only when it knew that one had been replaced.
+The time of a small job's stop [did not change](saves-that-advance.md#the-cost). That of the extra requests on S3 was not measured.
 Libraries and environments now count against `store_capacity_gib`, so a store with a stated capacity is full sooner, and truly so.
