@@ -15,7 +15,8 @@ A socket elsewhere is reached through a link in the home to its folder (`snapsho
 A restored rank also saw the host's process id in `SCM_CREDENTIALS` and in a pidfd's `fdinfo`. Both are now translated (`snapshot/plain_credentials.py`). For that, each `sendmsg` of such a rank stops,
 and each `recvmsg` of a process that has asked for credentials.
 
-**Cost.** Without namespaces, opening and reading `maps` took 0.7, 1.2 and 1.6 ms before, and takes 5.4, 4.8 and 4.4 (on three overloaded cores). Starting a program took 7.1 to 11.9 ms, and takes 8.3 to 13.6.
+**Cost.** Without namespaces, opening and reading `maps` took 0.25 to 0.56 ms before, and takes 2.1 to 3.1. Starting a program took 4.2 to 4.4 ms, and takes 3.7 to 4.4 (three runs each, at a load of 55 on 32 cores).
+With tests on the same cores, `maps` took 0.7 to 1.6 ms against 4.4 to 5.4, and a start 7.1 to 11.9 against 8.3 to 13.6. The stops of `sendmsg` were not timed.
 A rank that was suspended with a host's path already in its memory keeps that path.
 
 **Test.** `tests/snapshot/test_learnt_paths.py`.
