@@ -1,6 +1,6 @@
 # A moved rank can take another host's file for the one that it knew
 
-Status: closed; what is left is no bug
+Status: open
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/limits.md#what-changes-at-a-move) admits. Both cases have been reproduced.
 
@@ -26,6 +26,8 @@ since the old file is then gone. So it was not kept.
 
 **Test.** The first three in `tests/snapshot/test_moves.py`.
 
-**Why the library is no bug.** Under `mpiexec` too, a late load gets whichever library is there then. One was replaced a second into a run under MPICH 5.0.2, and the program printed the new version, with status 0.
+**Why it was once closed.** Under `mpiexec` too, a late load gets whichever library is there then. One was replaced a second into a run under MPICH 5.0.2, and the program printed the new version, with status 0.
 On unlike hosts, `mpiexec`'s answer likewise depends on the hosts that it is given. The comparison is not exact: a move adds one more way to meet another version. But it takes hosts that differ, which the
 [limits](../../docs/limits.md#as-under-mpiexec) rule out, and a library in the job's own folder is the same everywhere. That now holds for a Python job's whole folder too.
+
+**Open again.** An independent tester (a model) noted that a move can still change the answer in silence, and we reproduced it. The same holds for [Python's packages](unused-package-pins-a-program.md), if a program first starts Python after a move. No further fix was tried. The expected failure is in `tests/known_issues/test_other_answers.py`.

@@ -1,6 +1,6 @@
 # A signal from outside that a solver caught completed its job early
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model). A solver stopped in good order at SIGTERM, as many do. One rank got that signal from outside, as from a watcher of memory.
 The job was `completed` after 151 of 300 steps, nothing was said, and the job that waited for it ran. Without the handler it rolled back and did all 300.
@@ -39,3 +39,5 @@ A reader can write in that moment. The rollback undoes this everywhere but in an
 Once the worker has sent a rank in a namespace SIGXCPU for its limit, a stranger's SIGXCPU looks the same. An untraced rank shows no signals, so [no job runs without a tracer](untraced-rank-hides-a-caught-signal.md).
 
 **Tests.** `tests/snapshot/test_own_kills.py`, and `test_a_solver_that_catches_a_signal_from_outside_does_not_complete_early` in `tests/programs/test_own_kills.py`.
+
+**Open again.** An independent tester (a model) noted that a sentence in the manual is no fix for the `--unsaved` file. We reproduced it by delaying the tracer, with a reader that stores into a map of the file. `PTRACE_O_TRACEEXIT` is still to be tried. The expected failure is in `tests/known_issues/test_other_answers.py`.

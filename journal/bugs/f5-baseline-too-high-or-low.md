@@ -33,3 +33,11 @@ and it was up to 16% too high for jobs that were spread over uneven rented machi
 In [the rented fleet's second run](../bill-on-separate-machines.md#the-fleet-again) it was 3 to 16% too high for all nine jobs that shared cores, since they computed more slowly. Four were late, and shown as on time.
 
 **Tests.** `test_real_cores.py`, `test_uneven_cores.py` and `test_shared_cores.py` in `tests/autoscale`, `tests/runtime/test_meter.py`, and for the open parts `tests/known_issues/test_pool.py`.
+
+**Three more parts,** from an independent tester (a model):
+
+- `Speeds.slowness` holds a job to the arithmetic mean of its machines' times, and the benchmark to the harmonic one, which is less. That hides up to about 6% of lateness where machines differ twofold. The stricter mean would mend it.
+- A job that was 260 s behind was told that it had lost 1,551 s to overhead, since the parts need not add up to the delay. The test gives such figures to `lateness`; why they arose was not traced.
+- A job of 120 ranks got an estimate of 0.82 of its bound, and stayed for seven minutes on a machine of which up to 35% was stolen. The probe leaves stolen time out. This was one run on rented machines, and has no test.
+
+The first two are in `tests/known_issues/test_estimates.py`.

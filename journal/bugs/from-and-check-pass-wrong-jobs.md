@@ -1,6 +1,6 @@
 # `--from` and `check` pass wrong jobs
 
-Status: fixed
+Status: open
 
 **Found by** independent testers (models).
 
@@ -11,7 +11,7 @@ Status: fixed
 | `check` passed an input that a cluster would not get. | Its blocks could open any file. | They get only the inputs that the trial build made. |
 | `check` ignored a job file's `python`. | The key was not passed on. | The command repeats itself in that Python. |
 
-Three things remained. Two of them are no bugs.
+Three things remained. Two of them were taken for no bugs.
 
 **`check` only named a file that follows the clock.** A log of the time taken and an answer drawn from the clock can have the same bytes, so no rule can tell them apart.
 It also sorted a file's lines before comparing them, which passed a shuffled list, and it overlooked a file that only the moved run had written.
@@ -28,3 +28,5 @@ Leaving out private names would pass those eight, and miss any private tally. Ea
 The [manual](../../docs/jobs.md#starting-from-another-job) states both.
 
 **Tests.** `tests/rank/test_variables.py`, `tests/job/test_check.py`, `tests/launcher/test_local.py` and `tests/live/test_needs.py`.
+
+**Open again.** An independent tester (a model) noted that both remain unnoticed, and we reproduced them: a package's tally begins again under `--from`, and a stopped job's gzip file has no end. To name the files that were open for writing at the save would make the second visible. The expected failure is in `tests/known_issues/test_other_answers.py`.

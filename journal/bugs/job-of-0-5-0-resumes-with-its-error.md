@@ -1,6 +1,6 @@
 # A job that 0.5.0 saved with one of its own errors resumes with it
 
-Status: fixed
+Status: open
 
 **Found by** [resuming the corpus from checkpoints of 0.5.0](../corpus.md#checkpoints-of-050). Six of 284 jobs went on to another answer than a whole run's, with no warning.
 
@@ -13,3 +13,5 @@ Its states, output and files can still be fetched. The reader of 0.5.0's pickles
 **Cost.** Sound jobs lose their saved work too: 54 of the 284 in that trial had gone on rightly. Nothing tells them from the six. A user who knows that the states are enough keeps the work with `--from JOB --variables new`.
 
 **Test.** `tests/upgrade/test_stored_blocks.py` has blocks that 0.5.0 itself saved, and `tests/upgrade/test_stored_habits.py` a whole cluster.
+
+**Open again.** An independent tester (a model) noted that the rule discards sound jobs' saved work, and we reproduced it. To leave such a job suspended, until its owner chooses between `setup` and `--from`, would keep it. That was not built. The expected failure is in `tests/known_issues/test_lost_work.py`.

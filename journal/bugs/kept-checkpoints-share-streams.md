@@ -1,6 +1,6 @@
 # Two lost objects can spoil both kept checkpoints
 
-Status: closed; it is no bug
+Status: open
 
 **Found by** a reviewer (a model), in [the design of images](../storing-images.md#what-it-gives-up). We reproduced it by deleting a chunk of unchanged pages and its parity. Each checkpoint then raises `DamagedError`.
 
@@ -13,7 +13,9 @@ stored just twice. So all that is stored would need a third copy or a second par
 
 We deleted each of the 91 pairs among the 14 objects of a small job's two checkpoints. Only the pair of the shared chunk and its parity spoiled both. That job had no libraries, files or output. No fix was built.
 
-**Why it is no bug.** [The manual](../../docs/operating.md#when-a-part-fails) promises to survive the loss of any one object, and this takes two. The loss is named, never read as other bytes, and the job then begins again from its setup.
+**Why it was once closed.** [The manual](../../docs/operating.md#when-a-part-fails) promises to survive the loss of any one object, and this takes two. The loss is named, never read as other bytes, and the job then begins again from its setup.
 We deleted every single object and every pair of two checkpoints. Each single loss left both whole, and each pair left either the right bytes or `DamagedError`.
 
 **Test.** `tests/store/test_images.py::test_one_lost_object_spoils_no_kept_checkpoint_and_two_never_give_wrong_bytes`.
+
+**Open again.** An independent tester (a model) noted that all saved work is then lost, and we reproduced it. It takes one fault more than the manual promises to survive. No fix was tried. The expected failure is in `tests/known_issues/test_lost_work.py`.

@@ -1,6 +1,6 @@
 # A leader's crash cut a log to 8 KiB
 
-Status: closed; what is left is no bug
+Status: open
 
 **Found by** an independent tester (a model), who cancelled an archived job and killed the leader. The documents admitted it for running
 jobs.
@@ -26,6 +26,8 @@ disk loses lines of the controller's own copy, the log marks the gap. The same f
 **Left.** If neither store can take the lines, as when one disk holds both and has under 8 MiB free, a crash loses them, and the gap is marked. They could only take the reserve that lets the operator
 delete jobs, or be withheld from `logs` just when somebody needs them.
 
-**Why that is no bug.** It takes a crash, and no room in either store, and [the manual](../../docs/deploying.md) says that a full disk loses log lines. The lines were never confirmed as saved: what ranks print is saved with
+**Why it was once closed.** It takes a crash, and no room in either store, and [the manual](../../docs/deploying.md) says that a full disk loses log lines. The lines were never confirmed as saved: what ranks print is saved with
 the checkpoints, and the controller's copy only shows it sooner. The launchers do no better without any crash. With their output on a full disk, both kept 3,498 of 100,000 lines. MPICH 5.0.2 then exited with 255, and Open MPI 4.1 with 0 and no word.
 `test_lines_that_a_crash_of_the_leader_loses_on_a_full_disk_are_marked_as_missing` in `tests/control/test_logs.py` shows that the gap is marked.
+
+**Open again.** An independent tester (a model) noted that the lines are still lost, and we reproduced it. No fix was tried. The expected failure is in `tests/known_issues/test_lost_work.py`.

@@ -11,3 +11,6 @@ Status: open
 **No fix was tried.** It takes an MPICH that is built without UCX, and saved ranks need the present package.
 
 **Test.** `tests/known_issues/test_ranks.py`.
+
+**It is eight times worse with huge pages.** An independent tester (a model) measured 35.7 KiB for each other rank in real jobs, on a host whose huge pages are `madvise`, and 36 GiB for an idle job of 1,024 ranks.
+`HUGE_PAGES` in `job/environment.py` makes all of each 32 KiB entry resident. Turning them off while MPI starts should bring back the 4 KiB. The test runs without that variable, since its effect depends on the host.

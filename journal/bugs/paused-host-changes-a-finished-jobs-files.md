@@ -1,6 +1,6 @@
 # A paused host overwrote a finished job's file, and its locks reached the new attempt
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model). A completed job's result went back from step 29 to 14 when a paused host woke. A program could not lock its own HDF5 file.
 
@@ -33,3 +33,5 @@ These were weighed, and not built:
 **Cost.** Such a job needs `--own`, or else `--unsaved`, with which its owner accepts that those paths are never rolled back.
 
 **Test.** `tests/snapshot/test_fence.py`, and for earlier releases' jobs `tests/directory/test_older_jobs.py`.
+
+**Open again.** An independent tester (a model) noted that nothing fences an `--unsaved` path. We reproduced it with a frozen rank that wakes after its replacement has ended, and writes last; not on a whole cluster. Where such a path is on each host's own disk, each also has its own version. A lease that the tracer checks before such a write would narrow the gap, but could not close it. The expected failure is in `tests/known_issues/test_other_answers.py`.

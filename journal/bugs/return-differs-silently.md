@@ -1,6 +1,6 @@
 # Files come back otherwise than after `mpiexec`, and nothing is said
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model). Each time `run` exited with 0.
 
@@ -20,3 +20,5 @@ that has been moved gets no files, and the status is 74. See [syncing](../syncin
 **Limit.** Credentials, repositories and environments have no placeholders, so `rm -rf .git` does nothing. Nor has anything ignored on a host that allows no tracing.
 
 **Test.** `tests/programs/test_placeholders.py`.
+
+**Open again.** An independent tester (a model) noted that a script which looks for `.git` goes on without it, and we reproduced that: `cat .git/HEAD || echo unknown` completes with the other answer. Placeholders for repositories and credentials would stop it by name, but also every tool that only tries them. The expected failure is in `tests/known_issues/test_other_answers.py`.

@@ -1,6 +1,6 @@
 # `run > out.log` replaces `out.log`, and loses the output
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model). A script ended with `chmod -R` or `mv *.log results`. None of its 22 MB of output was left, and the status was 0.
 
@@ -22,3 +22,5 @@ and the output follows the open file. A script that reads it is stopped by name.
 **Cost.** A right script that only runs `tar` over its folder now stops, until the output goes to a file elsewhere. That was the reason not to build this earlier; but no rule can tell such a script from one that needs the contents.
 
 **Test.** `tests/programs/test_placeholders.py`, `tests/programs/test_run.py` and `tests/cli/test_odd_streams.py`.
+
+**Open again.** An independent tester (a model) noted that the script with `tar` is right, and we reproduced its stop. If the output file is empty, `tar` itself fails with "file changed as we read it"; that cause was not traced. The expected failure is in `tests/known_issues/test_refused_jobs.py`.

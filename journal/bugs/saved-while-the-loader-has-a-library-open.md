@@ -1,6 +1,6 @@
 # A rank that was saved while the loader had a library open cannot be restored after an upgrade
 
-Status: fixed
+Status: open
 
 **Found by** `tests/upgrade/test_saved_ranks.py`, in one of four cases on a loaded host. A script that ran `sleep 0.2` in a loop was suspended just as the
 loader of one `sleep` held a descriptor of Ebbtide's preloaded library. The upgrade removed that file, and the job failed by name at every resumption.
@@ -17,3 +17,5 @@ loader of one `sleep` held a descriptor of Ebbtide's preloaded library. The upgr
 
 **Limit.** A library that is open and that no process of the rank has mapped yet is still an input, as is a Python module that is being read. If an upgrade
 changes it, the job stops and names the file, and goes on once the file is back.
+
+**Open again.** An independent tester (a model) noted the limit above, and we reproduced it with a module that is open. To store such files with the rank, as mapped libraries are, would mend it. The expected failure is in `tests/known_issues/test_refused_jobs.py`.

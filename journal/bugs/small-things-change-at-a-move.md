@@ -1,6 +1,6 @@
 # Some ids, counters and bindings changed at a move
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), from what the manual and the journal admit. Each row has been reproduced, and none gave a warning.
 
@@ -34,3 +34,5 @@ so its answer could differ from `mpiexec`'s. A folder on a file server has one o
 One case is an estimate: a file whose last change before the move was a rename or a `chmod`, and about which the rank had never asked, shows the time of its last write.
 
 **Test.** `tests/snapshot/test_moves.py` and `tests/snapshot/test_counters.py` have one for each row.
+
+**Open again.** An independent tester (a model) noted that the estimated `ctime` is false, and we reproduced it after a `chmod`. The tracer could note the time of each rename and change of mode, as it does those that a rank asks for. The expected failure is in `tests/known_issues/test_other_answers.py`.

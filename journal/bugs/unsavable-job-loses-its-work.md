@@ -1,6 +1,6 @@
 # A job that cannot be saved loses its work at a limit or a cancellation
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), from what [the manual](../../docs/managing.md#a-job-that-cannot-be-saved) admits. It has been reproduced in the simulation.
 
@@ -25,3 +25,5 @@ ending beside the last checkpoint. Files and logs are read from that ending, whi
 **Cost.** Such a cancellation lasts for as long as the files take to upload, which may be over 15 s. A `resume` in those seconds costs a rollback. `down --now` still saves nothing, as it says.
 
 **Tests.** `tests/sim/test_unsavable.py` and `tests/programs/test_unsavable.py`.
+
+**Open again.** An independent tester (a model) noted that the work in the ranks' memory is still lost, and we reproduced it in the simulation. No further fix was tried. The expected failure is in `tests/known_issues/test_rollbacks.py`.
