@@ -21,6 +21,7 @@ SHAPES = {
     9: "bb5800a5c0a1e3ce",
     10: "141541b32a64eccf",
     11: "072cb35beff0a5f0",
+    12: "a53403a6ad23baf8",
 }
 
 
