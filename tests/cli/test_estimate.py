@@ -169,3 +169,9 @@ def test_a_week_of_sacct_is_forecast_on_a_stated_assumption(tmp_path):
 def test_a_bad_file_is_refused_by_name(tmp_path, text, complaint):
     (tmp_path / "bad").write_text(text)
     assert complaint in run_command("estimate", "bad", cwd=tmp_path, status=2).stderr
+
+
+def test_a_minute_with_no_job_is_no_error(tmp_path):
+    rows = "1|4|2026-01-05T08:00:00|2026-01-05T08:10:00\n2|4|2026-01-05T08:11:00|2026-01-05T08:21:00\n"
+    (tmp_path / "morning").write_text(f"JobID|NCPUS|Start|End\n{rows}")
+    assert len(forecast(tmp_path, "morning")["jobs"]) == 2

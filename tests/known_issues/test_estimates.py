@@ -2,7 +2,6 @@
 
 import pytest
 
-from ebbtide.lab.estimate.forecast import forecast
 from ebbtide.lab.estimate.sacct import read_sacct
 from ebbtide.model.lateness import Times, lateness
 from ebbtide.model.load import Load
@@ -18,16 +17,6 @@ def known(reason):
 
 def row(job, start, end):
     return f"{job}|4|2026-10-25T{start}:00|2026-10-25T{end}:00\n"
-
-
-@known("a NumPy number gets into the simulated clock")
-def test_a_minute_with_no_job_is_no_error():
-    jobs, _ = read_sacct(HEADING + row(1, "08:00", "08:10") + row(2, "08:11", "08:21"), 1.0)
-    try:
-        forecast(jobs, 16, lambda _: None)
-    except TypeError as error:
-        expect("numpy.float64" not in str(error), str(error))
-        raise
 
 
 @known("only a repeated heading is skipped")

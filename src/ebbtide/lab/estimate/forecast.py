@@ -49,7 +49,8 @@ def forecast(fleet: Sequence[Figures], machine_cores: int, on_progress: Callable
             from_s, to_s = middle_s - WINDOW_S / 2, middle_s + WINDOW_S / 2
             ratios.append(_ratio_in_window(fleet, from_s, to_s, machine_cores, seed))
         else:
-            ratios.append(_simulate(fleet, times_s[0], times_s[-1], machine_cores, seed).machine_minutes / packed)
+            from_s, to_s = float(times_s[0]), float(times_s[-1])
+            ratios.append(_simulate(fleet, from_s, to_s, machine_cores, seed).machine_minutes / packed)
     whole = sum(math.ceil(one.cores / machine_cores) * math.ceil((one.seconds + fmean(BOOT_S)) / 60) for one in fleet)
     floor = sum(one.cores * one.seconds * one.mean_busy for one in fleet) / machine_cores / 60
     return Forecast(packed * fmean(ratios), whole, packed, floor, is_sampled)
