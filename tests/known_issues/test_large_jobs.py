@@ -6,17 +6,14 @@ from unittest import mock
 
 import pytest
 
-from ebbtide.copies.client import RemoteKeepers
-from ebbtide.copies.keeper import KeeperError, Put
 from ebbtide.launcher.moving import Departures
 from ebbtide.store.streamed_input import read_from, store_piece
+from tests.copies.test_large_ranks import offer_a_rank_of_17_gib
 from tests.docs.pages import ROOT
 from tests.fabric.harness import JobFailed, run_ranks
 from tests.known_issues.shown import Shown, expect
 from tests.launcher.rig import build
 from tests.sim.tasks import MemoryBlobs
-
-NAME_BYTES, PAGE_BYTES = 16, 4096
 
 ACCUMULATES = """#include <mpi.h>
 #include <stdlib.h>
@@ -37,12 +34,8 @@ def known(reason):
 
 
 @known("the names of all its pages go in a header, which may have 64 MiB")
-def test_the_copy_of_a_rank_of_17_gib_does_not_crash_its_worker():
-    network = mock.Mock(**{"dial_stream.return_value.write.side_effect": OSError("it has been sent")})
-    put = Put(None, 0, 1, None, bytes((17 << 30) // PAGE_BYTES * NAME_BYTES), b"")
-    with pytest.raises((KeeperError, ValueError)) as raised:
-        RemoteKeepers(mock.Mock(), network, "here").put("there", "127.0.0.1:1", put, lambda _: [])
-    expect(raised.type is KeeperError, str(raised.value))
+def test_a_rank_of_17_gib_is_offered_to_a_keeper():
+    expect(offer_a_rank_of_17_gib().write.called, "it gets no fast copy")
 
 
 @known("each read lists all the pieces")

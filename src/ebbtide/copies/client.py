@@ -80,13 +80,17 @@ class RemoteKeepers:
     def _asking(self, machine: str, address: str, request: Put | Get) -> Iterator[Stream]:
         """The next rank reuses the connection, since each round trip of a handshake waits for a busy core."""
         try:
+            question = framed(msgspec.msgpack.encode(request), [])
+        except ValueError as error:
+            raise KeeperError(f"the rank is too large for a copy: {error}") from None
+        try:
             idle = self._take_idle(machine, address)
             stream = idle or self._network.dial_stream(split_address(address), STALL_S, machine == self._machine)
             with ExitStack() as on_failure:
                 on_failure.callback(stream.close)
                 if not idle:
                     stream.introduce(self._identity, target_name(machine), STALL_S)
-                stream.write(framed(msgspec.msgpack.encode(request), []))
+                stream.write(question)
                 yield stream
                 with self._lock:
                     if self._idle.setdefault((machine, address), (stream, time.monotonic()))[0] is stream:
