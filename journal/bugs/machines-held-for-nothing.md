@@ -18,3 +18,6 @@ Status: partly fixed
 - A job whose ranks cannot move boots machines in vain at its first growth, since only the try shows that. Later tries back off.
 
 **Test.** The last three tests of `tests/scheduler/test_shortage.py`; for the rest, `tests/known_issues/test_held_machines.py`.
+
+**Also open, with no test.** Even with a controller, [a hung loop of slow polls](../waiting-on-shared-cores.md) is never called a stall, and is billed until `--max-time`.
+With `--folders each` and no controller, [a replaced attempt's ranks keep their memory](replaced-attempt-keeps-its-ranks.md).

@@ -50,3 +50,5 @@ While any EC2 zone is disrupted, the reaper cannot find a frozen machine, or one
 
 **Tests.** `tests/cloud/test_leaks.py` and `tests/cloud/test_reaper.py`; the open cases are in
 `tests/known_issues/test_machines.py`.
+
+**Also open, with no test.** [Several long faults at once](../leaks.md#what-still-fails-with-faults-added), with the leader cut off from the cloud, can keep a machine past two minutes.

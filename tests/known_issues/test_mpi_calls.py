@@ -4,6 +4,7 @@ import ctypes
 import operator
 import signal
 import subprocess
+import sys
 import time
 from functools import partial
 
@@ -35,6 +36,15 @@ int main(int count, char** words) {{
     MPI_Finalize();
 }}
 """
+WATCHES_ITS_WINDOW = """volatile int* cell;
+    MPI_Win window;
+    MPI_Win_allocate(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &cell, &window), *cell = 0;
+    MPI_Win_lock_all(MPI_MODE_NOCHECK, window), MPI_Barrier(MPI_COMM_WORLD);
+    if (!rank) fopen(words[1], "w");
+    while (access(words[1 + !rank], F_OK)) usleep(1000);
+    if (rank) MPI_Put(&one, 1, MPI_INT, 0, 0, 1, MPI_INT, window), fopen(words[2], "w");
+    else sleep(2), printf("%d", *cell);
+    MPI_Win_unlock_all(window), MPI_Win_free(&window);"""
 
 
 def known(reason):
@@ -129,3 +139,27 @@ def test_a_program_that_0_6_0_suspended_goes_on_without_its_faults(tmp_path, tmp
         assert client.wait("sum", PATIENCE_S).state == "completed"
         first, second = printed(client, "sum")[2:]
         expect(first == second, "the ranks have unlike sums")
+
+
+@known("ranks share no memory, so a put is served only within an MPI call")
+def test_a_rank_that_watches_its_own_window_with_no_mpi_call_sees_a_put(tmp_path):
+    (source := tmp_path / "program.c").write_text(MAIN.format(WATCHES_ITS_WINDOW))
+    build(source, tmp_path / "program")
+    with Ranks([tmp_path / "program", tmp_path / "watching", tmp_path / "sent"], 2) as ranks:
+        ranks.place([0, 0])
+        seen, _ = ranks.finish()
+    expect(seen == "1", "it has not come")
+
+
+@known("only the rank that is linked to MPI makes short collectives itself")
+def test_a_rank_that_calls_mpi_through_dlsym_meets_the_others_in_a_barrier(tmp_path):
+    (source := tmp_path / "program.c").write_text(MAIN.format("MPI_Barrier(MPI_COMM_WORLD);"))
+    build(source, tmp_path / "program")
+    loads = "import ctypes, sys; mpi = ctypes.CDLL('libmpi.so.12'); mpi.MPI_Init(0, 0)"
+    coupled = f"{loads}; mpi.MPI_Barrier(0x44000000); mpi.MPI_Finalize()"
+    script = 'if [ $PMI_RANK = 0 ]; then exec "$0"; else exec "$1" -Ic "$2"; fi'
+    with Ranks(["sh", "-c", script, tmp_path / "program", sys.executable, coupled], 2) as ranks:
+        ranks.place([0, 0])
+        ranks.wait_until(lambda: ranks.is_over or all(port.counters().idle_s > 2 for port in ranks.ports))
+        expect(ranks.is_over, "each waits for the other")
+        ranks.finish()
