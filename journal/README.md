@@ -7,6 +7,7 @@ replaced it. [The architecture](../docs/architecture.md) describes the present. 
 
 - [A benchmark of the bill that can tell](bill-benchmark.md)
 - [The bill on separate machines](bill-on-separate-machines.md)
+- [Lending costs 2%, and the first job of 120 ranks was late](first-wide-job.md)
 - [Where the bill goes](where-the-bill-goes.md)
 - [A fleet of real solvers](real-fleet.md)
 - [The fleet's bill, once every rank is a process](fleet-of-processes.md)

@@ -17,4 +17,4 @@ The same tester showed two more requests that passed the checks field by field:
 
 **Cost.** One more encoding of the spec for each submission, and two opens for each 64 KiB of input.
 
-**Test.** `tests/control/test_trust.py`, and `test_a_bundles_link_does_not_lead_a_worker_to_a_secret` in `tests/live/test_isolation.py`.
+**Test.** `tests/control/test_trust.py`, `tests/agent/test_names_of_a_job.py`, and `test_a_bundles_link_does_not_lead_a_worker_to_a_secret` in `tests/live/test_isolation.py`.
