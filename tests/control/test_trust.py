@@ -126,6 +126,12 @@ def test_an_older_record_with_an_edit_may_hold_anybodys_work(world):
     assert [world.core.jobs[job].provenance.has_others_work for job in (edited, plain)] == [True, False]
 
 
+def test_its_owners_first_edit_does_not_make_an_older_job_anybodys(world):
+    (job := world.core.jobs[start(world, BOB)]).record.has_others_work = None
+    put(world, BOB, job.id)
+    assert job.record.edits and not job.provenance.has_others_work
+
+
 def test_a_machine_names_only_the_jobs_that_its_viewer_may_see(world):
     hers, his = start(world, OLGA), start(world, BOB)
     for caller, jobs in (BOB, {his}), (Caller("wall", "viewer"), {hers, his}):

@@ -28,3 +28,12 @@ def test_a_folder_sends_what_would_be_shipped_and_names_the_rest(tmp_path):
 def test_a_hidden_folder_elsewhere_is_searched_for_settings_too(tmp_path):
     write(tmp_path, {"case/x": "", ".config/tool/hosts.yml": TOKEN, ".config/tool/colours.yml": "a: red"})
     assert list(map(str, sendable_in(tmp_path / ".config/tool", tmp_path / "case").files)) == ["colours.yml"]
+
+
+def test_a_link_brings_along_nothing_that_stays_behind_by_its_own_name(tmp_path):
+    case, hidden = tmp_path / "case", ["private/token", "conf/notes.txt", ".git/config", "venv/table"]
+    write(case, {".ebbtideignore": "private/\n*.txt\nconf/\n", "venv/pyvenv.cfg": "", "conf/input": ""})
+    write(case, dict.fromkeys(hidden, "1"))
+    for number, name in enumerate([*hidden, "conf/input"]):
+        (case / f"conf/{number}").symlink_to(f"../{name}")
+    assert set(map(str, sendable_in(case / "conf", case).files)) == {"input", "4"}

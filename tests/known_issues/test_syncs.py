@@ -22,6 +22,17 @@ def test_a_marker_waits_for_a_result_that_has_changed_here_too(tmp_path):
     expect(not (case / "DONE").exists(), "the marker has come before its result")
 
 
+@pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/inherited-repository-replaces-the-users.md")
+def test_a_repository_that_a_job_inherits_does_not_replace_the_users(tmp_path):
+    write(case := tmp_path.resolve() / "user/case", {"input": ""})
+    (first := Run(case)).rank.mkdir(".git")
+    first.rank.write(".git/HEAD", b"the first job's"), first.save()
+    second = Run(case, after=first)
+    write(case, {".git/HEAD": "the user's"})  # as for any repository, the bundle does not have it
+    second.start(first).complete()
+    expect((case / ".git/HEAD").read_text() == "the user's", "the user's branch has been replaced")
+
+
 @pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/delivered-files-are-not-on-the-disk.md")
 def test_a_writer_that_is_killed_doubles_nothing_in_a_pipe(tmp_path):
     (dying := tmp_path / "dying.py").write_text(DYING.format(writer=writer.__file__, line=b"two\n", count=4))

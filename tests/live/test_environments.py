@@ -258,6 +258,16 @@ def test_a_virtual_environment_goes_whole_and_of_its_pythons_prefix_only_pythons
     assert files == {"local/bin/python3", "local/lib/os.py", "venv/pyvenv.cfg", "venv/envs/table", "venv/bin/tool"}
 
 
+def test_a_pythons_folder_that_is_a_link_goes_as_one(tmp_path):
+    write(tmp_path, {"local/bin/python3": "", "local/arch/lib/os.py": "", "venv/pyvenv.cfg": "", "venv/bin/tool": ""})
+    (tmp_path / "venv/bin/python").symlink_to(tmp_path / "local/bin/python3")
+    for name, target in {"lib": "arch/lib", "lib64": "lib", "include": ".."}.items():
+        (tmp_path / "local" / name).symlink_to(target)
+    located = locate(str(tmp_path / "venv"))
+    assert located.roots == (tmp_path / "venv", tmp_path / "local/bin", tmp_path / "local/arch/lib")
+    assert set(located.links) == {tmp_path / "local" / name for name in ("lib", "lib64", "include")}
+
+
 def test_links_to_it_come_back_with_its_usual_path_and_never_replace_it(client, case):
     software = make_environment(case / "env")
     job = client.run(["sh", "-c", "touch -h env; ln -s $(realpath env/share/table) table"], 1, environment="env").id
@@ -266,7 +276,8 @@ def test_links_to_it_come_back_with_its_usual_path_and_never_replace_it(client, 
     assert not software.is_symlink() and (case / "table").readlink() == software / "share/table"
 
 
-def test_a_job_stops_before_it_makes_a_folder_that_its_user_has_and_that_was_not_shipped(client, case):
+@pytest.mark.parametrize("making", ["mkdir -p .git/refs", "ln -s store .git", "echo gitdir: store > .git"])
+def test_a_job_stops_before_it_makes_a_folder_that_its_user_has_and_that_was_not_shipped(client, case, making):
     write(case, {".git/HEAD": "mine", "__pycache__/old": ""})
-    job = client.wait(client.run(["sh", "-c", "mkdir -p __pycache__ .git/refs"], 1).id, PATIENCE_S)
+    job = client.wait(client.run(["sh", "-c", f"mkdir __pycache__ && {making}"], 1).id, PATIENCE_S)
     assert f"would make {case}/.git, which you have already" in job.error and "--include .git" in job.error

@@ -274,3 +274,17 @@ def test_another_persons_work_stays_within_the_folder_that_it_is_brought_to(conn
         [".profile", "notes"], "hers"
     )
     assert (case / "_parent/made").read_text() == "his\n" and (case / "tool").stat().st_mode & 0o7777 == 0o755
+
+
+@pytest.mark.parametrize(("redirection", "result"), [(">", "his\n"), (">>", "hers\nhis\n")])
+def test_another_persons_work_reaches_no_hard_link_outside_the_folder(connect, tmp_path, redirection, result):
+    alice, bob = connect(f"alice-{len(redirection)}"), connect(guest := f"bob-{len(redirection)}")
+    write(tmp_path, {"master": "hers\n", "case/go.sh": "false", "go.sh": f"echo his {redirection} input"})
+    (tmp_path / "case/input").hardlink_to(tmp_path / "master")
+    hers = alice.wait(alice.run(["sh", "go.sh"], 1, directory=tmp_path / "case").id, PATIENCE_S).id
+    alice.share(hers, guest, "steer")
+    bob.put(hers, {"go.sh": tmp_path / "go.sh"})
+    bob.resume(hers)
+    assert alice.wait(hers, PATIENCE_S).state == "completed"
+    assert any("other hard links of input" in remark for remark in alice.sync(hers, tmp_path / "case").remarks)
+    assert [(tmp_path / name).read_text() for name in ("master", "case/input")] == ["hers\n", result]

@@ -77,3 +77,10 @@ def test_a_host_that_has_only_its_own_services_is_backed_up(tmp_path):
 def test_no_backup_is_offered_whose_restore_would_take_another_clusters_jobs(tmp_path):
     ours, theirs = (configured(tmp_path / name, stores={"checkpoints": str(tmp_path / "store")}) for name in "ab")
     assert theirs.name in run_command("services", "--folders", "-C", ours.directory, cwd=tmp_path, status=1).stderr
+
+
+def test_an_erased_cluster_does_not_keep_the_next_from_a_backup(tmp_path):
+    ours, erased = (configured(tmp_path / name, stores={"checkpoints": str(tmp_path / "store")}) for name in "ab")
+    run_command("down", "--erase", "-C", erased.directory, cwd=tmp_path)
+    said = run_command("services", "--folders", "-C", ours.directory, cwd=tmp_path).stdout
+    assert said.split() == [str(ours.directory), str(tmp_path / "store")]

@@ -33,6 +33,7 @@ from ebbtide.cluster.other_users import other_users
 from ebbtide.cluster.ports import choose_ports
 from ebbtide.cluster.services import list_services
 from ebbtide.store import disk, marks
+from ebbtide.store.blobs import MARKS, BlobsError
 from ebbtide.store.servers.plan import planned_hosts
 
 SPREAD_FIRST_PORT = 7400
@@ -216,10 +217,12 @@ def folders_to_back_up(directory: Path) -> list[Path]:
     """Also on a host that has only the folders of its own services. A restore replaces all that they hold."""
     if deployment := read_deployment(directory):
         store = _folder_store(deployment.config)
-        if others := sorted(marks.owners_below(store) - {deployment.name}) if store else []:
+        others = sorted(marks.owners_below(store) - marks.erased_below(store) - {deployment.name}) if store else []
+        if others:
             raise ClusterError(
                 f"{store} also holds the jobs of {', '.join(others)}, which a restore would take back too. "
-                "Stop all those clusters, and copy their directories and that folder together"
+                "Stop all those clusters, and copy their directories and that folder together. "
+                f"If one is gone for good, remove the files that bear its name from {MARKS} there"
             )
         return data_folders(deployment)
     if not list_services(directory):
@@ -273,6 +276,9 @@ def erase(directory: Path) -> None:
 def _remove_ours(directory: Path) -> None:
     deployment = read_deployment(directory, UNFINISHED)
     names = _names_in_use(deployment) if deployment else OURS
+    if deployment and (store := _folder_store(deployment.config)):
+        with contextlib.suppress(BlobsError):  # as if it is full or gone
+            marks.note_erased(store, deployment.name)
     try:
         if shared := _shared_part(deployment):
             _remove(shared)

@@ -43,7 +43,7 @@ def on_path(tree: Tree, task: Task, name: str, registers: Registers, paths: list
     if name.startswith("rename") and paths[1:]:
         return _check_rename(tree, paths[0].host, paths[1].host)
     path, arguments = paths[0], registers.arguments
-    if name.startswith("mkdir"):
+    if name.startswith(("mkdir", "symlink")) or _makes_a_git_file(name, arguments, path.host):
         _check_not_left_out(tree, path.host)
     is_followed = path.links and Withheld.parse(tree.view.inside(path.host))
     link = path.links[-1] if is_followed else _link_of(tree, path.host) or path.host
@@ -110,6 +110,11 @@ def _allow_only_a_close(task: Task, name: str, registers: Registers, stop: Calla
     task.if_it_succeeds(watch)
 
 
+def _makes_a_git_file(name: str, arguments: tuple[int, ...], path: str) -> bool:
+    """In a work tree or a submodule, `.git` is a file that names the repository."""
+    return path.endswith("/.git") and bool((open_flags(name, arguments) or 0) & os.O_CREAT)
+
+
 def _check_not_left_out(tree: Tree, folder: str) -> None:
     """A repository or an environment has no placeholder. If the job made its own, a sync would mix the two."""
     if (stand_in := tree.setup.stand_in) and (path := stand_in.left_out_at(folder)) and not os.path.lexists(folder):
@@ -121,7 +126,7 @@ def _check_not_left_out(tree: Tree, folder: str) -> None:
 
 def _check_rename(tree: Tree, old: str, new: str) -> None:
     """Within the job's tree a placeholder is renamed like any link. Nothing stands for what an unlisted folder has."""
-    if os.path.isdir(old):
+    if os.path.isdir(old) or os.path.islink(old):
         _check_not_left_out(tree, new)
     if not (is_within(old, tree.view.job_folder) and (stand_in := tree.setup.stand_in)):
         return

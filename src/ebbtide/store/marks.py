@@ -20,6 +20,8 @@ from ebbtide.store.blobs import (
     mark_keys,
 )
 
+_ERASED = ".erased"
+
 
 def check_mark(blobs: Blobs, owner: str) -> None:
     """Raises `UnmarkedError` unless a store that was opened for `owner` has its mark. Replaces a copy that is lost."""
@@ -68,8 +70,21 @@ def mark_regardless(spec: BlobsSpec, owner: str) -> None:
 
 def owners_below(folder: Path) -> set[str]:
     """The deployments that have marked a store in this folder, at any depth."""
-    marks = (name for path, _, names in os.walk(folder) if f"{path}/".endswith(f"/{MARKS}") for name in names)
-    return {name.partition(".")[0] for name in marks} - {""}
+    return {name.partition(".")[0] for name in _marks_below(folder)} - {""}
+
+
+def note_erased(folder: Path, owner: str) -> None:
+    """For a store that may outlast its deployment. Raises `BlobsError`."""
+    open_blobs(DirectorySpec(str(folder), owner)).put(f"{MARKS}{owner}{_ERASED}", [b"erased"])
+
+
+def erased_below(folder: Path) -> set[str]:
+    """Those of `owners_below` that are known to be gone."""
+    return {name.removesuffix(_ERASED) for name in _marks_below(folder) if name.endswith(_ERASED)}
+
+
+def _marks_below(folder: Path) -> list[str]:
+    return [name for path, _, names in os.walk(folder) if f"{path}/".endswith(f"/{MARKS}") for name in names]
 
 
 def _write_mark(blobs: Blobs, owner: str) -> None:

@@ -19,6 +19,7 @@ from ebbtide.store.histories import Growth, History
 from ebbtide.store.trees import Entry
 
 _ON_OUTSIDE = f"the job has had somebody else's work, so it does not change {{}} here; what it wrote is in {ABOVE}"
+_ON_LINKED = "the job has had somebody else's work, so the other hard links of {} are left as they were"
 _SET_IDS = stat.S_ISUID | stat.S_ISGID
 
 
@@ -46,14 +47,16 @@ def confined(listing: Listing, root: Path, own: Sequence[str]) -> Listing:
     outside = sorted(
         name for name, entry in listing.entries.items() if not (is_inside(name) or stat.S_ISDIR(entry.mode))
     )
+    linked = sorted(filter(is_inside, listing.linked))  # nothing shows where their other names lie
+    remarks = [text.format(some(names)) for text, names in ((_ON_OUTSIDE, outside), (_ON_LINKED, linked)) if names]
     return replace(
         listing,
         entries=entries,
-        linked={name: _without_set_ids(entry) for name, entry in listing.linked.items() if is_inside(name)},
+        linked={},
         parts={place(name): place(part) for name, part in listing.parts.items()},
         put=set(filter(is_inside, listing.put)),
         appended=set(filter(is_inside, listing.appended)),
-        remarks=[*listing.remarks, *([_ON_OUTSIDE.format(some(outside))] if outside else [])],
+        remarks=[*listing.remarks, *remarks],
     )
 
 

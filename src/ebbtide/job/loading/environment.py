@@ -74,8 +74,9 @@ def locate(given: str) -> Located:
     for python in [root / "bin/python"] if (root / "bin/python").exists() else []:
         *way, program = way_to(python)
         if not (program.is_relative_to(root) or _is_the_systems(program)):
-            roots += _folders_of_python(program)
-            links += way
+            of_python = _folders_of_python(program)
+            roots += of_python.roots
+            links += [*way, *of_python.links]
     is_within = Located(tuple(roots)).holds
     roots = [one for one in roots if not is_within(one.parent)]
     return Located(tuple(roots), tuple(link for link in links if not (is_within(link) or _is_the_systems(link))))
@@ -122,12 +123,13 @@ def with_links(chosen: Plan, located: Located, own: Sequence[Path]) -> Plan:
     )
 
 
-def _folders_of_python(program: Path) -> list[Path]:
+def _folders_of_python(program: Path) -> Located:
     """A conda environment is whole. Any other prefix may be a home or `~/.local`, with much that is not Python's."""
     if ((prefix := program.parents[1]) / "conda-meta").is_dir():
-        return [prefix]
-    folders = dict.fromkeys([program.parent, *(prefix / name for name in _OF_A_PYTHON)])
-    return [folder for folder in folders if folder.is_dir() and not folder.is_symlink()]
+        return Located((prefix,))
+    ways = [way_to(folder) for folder in (program.parent, *(prefix / name for name in _OF_A_PYTHON)) if folder.is_dir()]
+    roots = dict.fromkeys(way[-1] for way in ways if prefix in way[-1].parents)
+    return Located(tuple(roots), tuple(dict.fromkeys(link for way in ways for link in way[:-1])))
 
 
 def _names_in(root: Path) -> Iterator[Path]:
