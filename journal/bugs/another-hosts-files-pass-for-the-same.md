@@ -31,3 +31,5 @@ On unlike hosts, `mpiexec`'s answer likewise depends on the hosts that it is giv
 [limits](../../docs/limits.md#as-under-mpiexec) rule out, and a library in the job's own folder is the same everywhere. That now holds for a Python job's whole folder too.
 
 **Open again.** An independent tester (a model) noted that a move can still change the answer in silence, and we reproduced it. The same holds for [Python's packages](unused-package-pins-a-program.md), if a program first starts Python after a move. No further fix was tried. The expected failure is in `tests/known_issues/test_other_answers.py`.
+
+**A second opinion** kept it open. The run under MPICH replaces the library on the rank's own host. Here no host changes, and only the move brings the other version.

@@ -9,3 +9,8 @@ Status: open
 **Proposed fix.** A restore renews every user's serial, unless the replaced records can still be read. The operator's token gets a serial too.
 
 **Test.** Expected to fail, in `tests/known_issues/test_security.py`.
+
+**An attempt.** On a local cluster we revoked one user and renewed another after a backup, and restored it. Both old tokens held again, and the renewed one did not.
+We then carried `users list --json` across the restore, and revoked whom it showed as revoked. That closed the first token, but not the second: the list does not show a renewal. It also needs the replaced cluster to answer.
+
+**What stands in the way.** A restore is a plain copy of all folders, so no controller can tell it from a restart. It needs a command of its own, or a record of ended tokens outside the backup.

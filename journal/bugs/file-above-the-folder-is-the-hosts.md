@@ -10,3 +10,5 @@ We reproduced that. Likewise an ignored input that is read by its absolute path 
 **Proposed fix.** Ship the names above the folder as placeholders, so that a miss stops the job. Or have `wait` and `result` name the misses too.
 
 **Test.** Expected to fail, in `tests/known_issues/test_other_answers.py`.
+
+**A second opinion** kept it open. A rank of `mpiexec` also takes its default if the file is removed, but there it is the user's own file that has gone. Here the user still has it, and the job runs in a copy of the folder that lacks it.

@@ -31,3 +31,5 @@ the checkpoints, and the controller's copy only shows it sooner. The launchers d
 `test_lines_that_a_crash_of_the_leader_loses_on_a_full_disk_are_marked_as_missing` in `tests/control/test_logs.py` shows that the gap is marked.
 
 **Open again.** An independent tester (a model) noted that the lines are still lost, and we reproduced it. No fix was tried. The expected failure is in `tests/known_issues/test_lost_work.py`.
+
+**A second opinion** kept it open. The manual promises to outlast a leader's crash and a full store, and does not say that they must come one at a time. No fix was tried.

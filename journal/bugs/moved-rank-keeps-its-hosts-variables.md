@@ -18,3 +18,5 @@ Both ranks printed the launcher's values for all three. Open MPI 4.1 gave each r
 and doing so at a move would make the answer depend on the move. The [limits](../../docs/limits.md#as-under-mpiexec) say to keep them alike.
 
 **Open again.** An independent tester (a model) noted that a moved rank may find no `HOME`, with no warning, and we reproduced it. A host that lacks that folder could refuse the rank. The expected failure is in `tests/known_issues/test_other_answers.py`.
+
+**A second opinion** repeated the run under MPICH, and kept this open. There a rank lacks its `HOME` from the start. Here it has one, and loses it at a move.

@@ -35,3 +35,5 @@ These were weighed, and not built:
 **Test.** `tests/snapshot/test_fence.py`, and for earlier releases' jobs `tests/directory/test_older_jobs.py`.
 
 **Open again.** An independent tester (a model) noted that nothing fences an `--unsaved` path. We reproduced it with a frozen rank that wakes after its replacement has ended, and writes last; not on a whole cluster. Where such a path is on each host's own disk, each also has its own version. A lease that the tracer checks before such a write would narrow the gap, but could not close it. The expected failure is in `tests/known_issues/test_other_answers.py`.
+
+**A later attempt,** with a stopped shell and no cluster, gave the name a new inode before the shell woke. Its late `>` by name still replaced the newer result. `mpiexec` starts no second copy of a rank, so this fault is ours.

@@ -22,3 +22,6 @@ that has been moved gets no files, and the status is 74. See [syncing](../syncin
 **Test.** `tests/programs/test_placeholders.py`.
 
 **Open again.** An independent tester (a model) noted that a script which looks for `.git` goes on without it, and we reproduced that: `cat .git/HEAD || echo unknown` completes with the other answer. Placeholders for repositories and credentials would stop it by name, but also every tool that only tries them. The expected failure is in `tests/known_issues/test_other_answers.py`.
+
+**A later attempt.** A job that would make `.git` now stops by name, so only looking remains. We traced `git describe` to see whether a stop at the first `open` would do, and spare tools that only `stat`.
+It would not: where `.git` is missing, Git makes two `stat` calls and opens nothing. So the stop must come at a `stat`, and would end every job in a repository whose script or library merely notes a commit. That was not built.

@@ -149,11 +149,11 @@ async def test_a_change_of_mode_still_dates_a_file_after_a_move():
     await expect_no_difference(before, "print(os.stat('old').st_ctime > 1)")
 
 
-@known("blocks run no main block")
-def test_a_seed_that_a_main_block_sets_reaches_the_blocks_or_is_named(tmp_path):
-    top = "np.random.seed(2)\ndef see(job, block): return round(np.random.rand(), 3)"
-    done = run_script(tmp_path, top, "np.random.seed(1); show(Job)")
-    expect("0.436" not in done.stdout or "main block" in done.stderr, "they draw from the other seed, in silence")
+@known("blocks run no main block, and a library's settings are not compared")
+def test_a_librarys_setting_that_a_main_block_makes_reaches_the_blocks_or_is_named(tmp_path):
+    top = "def see(job, block): return decimal.getcontext().prec"
+    done = run_script(tmp_path, top, "decimal.getcontext().prec = 5; show(Job)")
+    expect("28" not in done.stdout or "main block" in done.stderr, "they have the default, in silence")
     assert done.stdout or "main block" in done.stderr, done.stderr
 
 

@@ -124,18 +124,40 @@ def test_a_class_that_a_block_could_not_import_is_refused_by_name(tmp_path, scri
 def test_blocks_get_the_environment_but_nothing_else_that_a_main_block_has_set(tmp_path):
     top = """
         options = functools.cache(lambda section: {"dt": 1})
-        np.random.seed(2)
-        def see(job, block):
-            settings = RATE, job.gain, options("time")["dt"], decimal.getcontext().prec, round(np.random.rand(), 3)
-            return [*settings, sys.argv[1:], os.environ["K"]]
+        def see(job, block): return [options("time")["dt"], decimal.getcontext().prec, sys.argv[1:], os.environ["K"]]
     """
     main = """
-        RATE = Job.gain = options("time")["dt"] = decimal.getcontext().prec = 5
-        np.random.seed(1)
+        options("time")["dt"] = decimal.getcontext().prec = 5
         os.environ["K"] = "5"
         show(Job)
     """
-    assert seen(tmp_path, top, main, words=["script.py", "5"]) == [[1, 1, 1, 28, 0.436, [], "5"]] * 2
+    assert seen(tmp_path, top, main, words=["script.py", "5"]) == [[1, 28, [], "5"]] * 2
+
+
+def test_seeds_and_settings_that_a_main_block_makes_for_the_job_stop_it_by_name(tmp_path):
+    top = """
+        CONFIG = {"dt": 1}
+        np.random.seed(2)
+        def see(job, block): return [RATE, job.gain, CONFIG["dt"], np.random.rand(), random.gauss(0, 1)]
+        def prepare(): random.seed(1)
+    """
+    done = run_script(tmp_path, top, "RATE = Job.gain = CONFIG['dt'] = 5; np.random.seed(1); prepare(); show(Job)")
+    assert "main block sets the seed of `random`, the seed of `numpy.random`, CONFIG, Job.gain, RATE," in done.stderr
+    assert not done.stdout
+
+
+@pytest.mark.parametrize(
+    ("top", "main"),
+    [
+        ("def see(*_): return int(np.random.default_rng(1).random() < 2)", "np.random.seed(1); RATE = 5; show(Job)"),
+        ("def see(*_): np.random.seed(3); return int(np.random.rand() < 2)", "np.random.seed(1); show(Job)"),
+        ("def see(*_): return RATE + int(random.random())", "RATE = 1\nshow(Job)\nrandom.seed(1)"),
+        ("def see(*_, rate=RATE): RATE = rate; return RATE", "RATE = 5; show(Job)"),
+        ("PID = os.getpid()\ndef see(*_): return int(PID > 0)", "show(Job)"),
+    ],
+)
+def test_a_main_block_may_make_seeds_and_settings_that_the_job_does_not_depend_on(tmp_path, top, main):
+    assert seen(tmp_path, top, main) == [1, 1]
 
 
 def test_a_main_block_may_use_whatever_the_job_uses(tmp_path):

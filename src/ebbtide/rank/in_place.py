@@ -14,6 +14,7 @@ from ebbtide.job import params as job_params
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.program import BESIDE_REAL_FILE, Program
+from ebbtide.job.main_block import MainBlock, plain_values
 from ebbtide.job.outcome import Outcome
 from ebbtide.job.process import fresh
 from ebbtide.job.targets import locate_class, package_root
@@ -39,13 +40,25 @@ def _run(kind: type[Job], args: tuple[Any, ...], params: dict[str, Any], limit: 
     params = _by_name(kind, args, params)
     job_params.pack(params)  # which refuses whatever `submit` would
     encoded = values.dumps(params)
-    with LocalRanks(fresh.call(partial(_count_blocks, start, encoded), Path(start.folder))) as ranks:
+    main_block = MainBlock(kind)
+    settings = plain_values(main_block.settings())
+    blocks, imported = fresh.call(partial(_try_build, start, encoded, list(settings)), Path(start.folder))
+    _refuse_lost(main_block.lost_seeds() + [name for name, value in imported.items() if value != settings[name]])
+    with LocalRanks(blocks) as ranks:
         ranks.start_in_place(start, encoded)
         ranks.setup()
         iterations, stop = 0, False
         while not stop and (limit is None or iterations < limit):
             stop, iterations = ranks.step(iterations), iterations + 1
         return ranks.finish(iterations)
+
+
+def _refuse_lost(lost: list[str]) -> None:
+    if lost:
+        raise JobError(
+            f"the script's main block sets {', '.join(lost)}, which the job uses. Blocks do not run a main block, so "
+            "they would compute without that. Pass it as a parameter, or set it at import or in the constructor"
+        )
 
 
 def _check_is_class(kind: object) -> None:
@@ -86,7 +99,8 @@ def start_order(kind: type[Job]) -> StartInPlace:
     return StartInPlace(str(file.parent), f"{file.name}:{name}", os.getcwd(), beside)
 
 
-def _count_blocks(start: StartInPlace, params: bytes) -> int:
+def _try_build(start: StartInPlace, params: bytes, settings: list[str]) -> tuple[int, dict[str, str]]:
+    """The number of blocks, and the values that a block has for these names."""
     program = Program(start.folder, start.entry, start.import_folders).enter()
     os.chdir(start.working_folder)
-    return program.build(values.loads(params)).blocks
+    return program.build(values.loads(params)).blocks, plain_values(settings)

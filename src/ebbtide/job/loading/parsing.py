@@ -5,6 +5,7 @@ import gc
 import symtable
 import threading
 from pathlib import Path
+from typing import TypeGuard
 
 _PARSING = threading.Lock()  # held while the garbage collector is switched off
 
@@ -24,10 +25,14 @@ def parse(source: str | bytes, name: str = "<unknown>") -> ast.Module:
                 gc.enable()
 
 
+def is_main_block(node: ast.stmt) -> TypeGuard[ast.If]:
+    return isinstance(node, ast.If) and ast.unparse(node.test) in ("__name__ == '__main__'", "'__main__' == __name__")
+
+
 def is_set_in_main_block(script: Path, name: str) -> bool:
     """Whether the script's `if __name__ == "__main__":` block gives the global a value."""
     for node in parse(script.read_bytes(), str(script)).body:
-        if isinstance(node, ast.If) and ast.unparse(node.test) in ("__name__ == '__main__'", "'__main__' == __name__"):
+        if is_main_block(node):
             table = symtable.symtable("\n".join(map(ast.unparse, node.body)), str(script), "exec")
             if name in table.get_identifiers() and table.lookup(name).is_assigned():
                 return True
