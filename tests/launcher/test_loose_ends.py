@@ -85,6 +85,20 @@ def test_a_link_that_fails_only_in_a_rank_is_named_at_the_end_though_the_rank_mo
     assert status == 1 and f"rank 0 could not link {tmp_path}/mesh as " in said
 
 
+@pytest.mark.parametrize("use", ["cat mesh; rm mesh", "cat 0<> mesh", "echo more >> mesh"])
+def test_a_program_that_takes_a_failed_link_for_made_is_stopped(folder, tmp_path, use):
+    (tmp_path / "mesh").write_text("new cells")
+    with pytest.raises(JobError, match=f"rank 0 could not link {tmp_path}/mesh as "):
+        script(f"echo old cells > mesh; ln -f {tmp_path}/mesh mesh; {use}", folder)
+
+
+def test_a_nameless_file_from_another_place_gets_its_name_or_that_is_said(folder):
+    code = """import ctypes, os; file = os.open("/tmp", os.O_TMPFILE | os.O_WRONLY)
+ctypes.CDLL(None).linkat(-100, b"/proc/self/fd/%d" % file, -100, b"result", 0x400)"""
+    status, files, said = script(python(code), folder)
+    assert (status, files) == (0, {"result": b""}) or (status == 1 and "could not link a nameless file as " in said)
+
+
 def test_a_rename_of_an_open_file_is_named_if_nothing_makes_up_for_it(folder):
     with pytest.raises(JobError, match=r"could not rename .* to .*/result"):
         step(

@@ -205,6 +205,16 @@ os.lseek(f, 0, 0), call("pwrite64", f, at, 8192, 0)
     assert 4096 in watcher.lines and -errno.ENOSPC not in watcher.lines
 
 
+async def test_nor_is_one_that_fills_a_named_pipe_in_shared_memory(mode):
+    script = """
+os.mkfifo("/dev/shm/pipe")
+print(os.write(os.open("/dev/shm/pipe", O_RDWR | os.O_NONBLOCK), bytes(2 << 20)))
+"""
+    async with Run(sys.executable, "-Ic", PRELUDE + script, mode=mode, watcher=(watcher := Results())) as run:
+        written = int(await run.finish())
+    assert written < 2 << 20 and -errno.ENOSPC not in watcher.lines
+
+
 class Strict(Recorder):
     def before(self, event):
         if event.path.endswith("forbidden"):

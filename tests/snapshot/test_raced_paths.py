@@ -10,6 +10,7 @@ from ebbtide.snapshot import procfs
 from ebbtide.snapshot.file_events import END, Create, Write
 from ebbtide.snapshot.x86_64 import CALL_NUMBERS
 from tests.conftest import eventually
+from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 from tests.snapshot.test_file_events import Recorder
 from tests.snapshot.test_hosts import TRACED
@@ -160,3 +161,22 @@ async def test_a_thread_replaces_a_descriptor_only_once_anothers_write_has_run(m
     code = "os.dup2(os.open('a/f', os.O_WRONLY), 9); other = os.open('b/f', os.O_WRONLY)"
     code += f"{BESIDE_A_THREAD.format(change='os.dup2(other, 9)')}os.mkdir('begin'), os.write(9, b'new')"
     assert await race_with_a_thread(mode, code, "a/f", "fd/9") == {"a/f": "new", "b/f": "old"}
+
+
+async def test_a_thread_that_waits_to_open_a_pipe_keeps_it_though_another_changes_the_directory(mode):
+    code = """os.mkfifo("pipe")
+(writer := threading.Thread(target=lambda: open("pipe", "w").write("sent"))).start()
+def read(name): return open(f"/proc/self/task/{writer.native_id}/{name}").read()
+while not (read("syscall").startswith("257 ") and "(sleeping)" in read("status")): time.sleep(0.01)
+os.chdir("a"); pipe = os.open("../pipe", os.O_NONBLOCK); writer.join(); print(os.read(pipe, 9), os.listdir())"""
+    async with run_racing(mode, code, Recorder()) as run:
+        assert await run.finish() == "b'sent' ['f']"
+
+
+async def makes_a_read_only_file_through_a_link(mode):
+    async with Run("/bin/sh", "-ec", "ln -s /dev/shm/f link; umask 222; echo new > link; cat link", mode=mode) as run:
+        return await run.finish()
+
+
+def test_an_ordinary_user_makes_a_read_only_file_through_a_link(mode):
+    assert HOSTS["user"].run(makes_a_read_only_file_through_a_link, mode) == "new"

@@ -4,6 +4,7 @@ They may lie on one file system on one host and on three on the next, and a prog
 works on its author's computer. Where a copy could be told from the original, the call fails with EXDEV on every host.
 So does a hard link. `mv` and `ln a b || cp a b` then make the name in another way, but many programs never look at the
 result. So such a failure is remembered until the rank tries to make that name again, and is reported at its end.
+A rank that opens the name meanwhile, as if the call had worked, is stopped.
 """
 
 import errno
@@ -21,19 +22,21 @@ from functools import partial
 from ebbtide.base.beneath import in_pinned_folder, pinned
 from ebbtide.base.unsaved import as_pattern
 from ebbtide.snapshot import procfs
+from ebbtide.snapshot.errors import CannotGoOn
 from ebbtide.snapshot.file_calls import at_home
 from ebbtide.snapshot.file_events import Create, Remove, Rename, SetAttributes
 from ebbtide.snapshot.path_calls import NamedPath, makes_a_name, open_flags
 from ebbtide.snapshot.ptrace import as_int
 from ebbtide.snapshot.tree import Tree
+from ebbtide.snapshot.x86_64 import Registers
 
 _RENAME_NOREPLACE = 1
 
 
 def on_call(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[NamedPath]) -> int | None:
     """At each call that names a path. Returns its result if it crosses, whatever the host's mode and file systems."""
-    if tree.failed_crossings and paths and _makes_up(name, arguments):
-        tree.failed_crossings.pop(tree.view.inside(paths[-1].host), None)
+    if tree.failed_crossings and paths:
+        _follow_up(tree, name, arguments, tree.view.inside(paths[-1].host))
     if len(paths) < 2 or paths[0].host.startswith("/proc/"):
         return None
     old, new = paths[0].host, paths[1].host
@@ -51,6 +54,31 @@ def on_call(tree: Tree, name: str, arguments: tuple[int, ...], paths: list[Named
         goal = _goal(tree, old, new)
         tree.failed_crossings[tree.view.inside(goal)] = _describe_failure(tree, is_rename, old, goal)
     return result
+
+
+def after_linking_a_descriptor(tree: Tree, new: str, after: Registers) -> None:
+    """The file has no path to judge by, so the kernel's result counts."""
+    if after.result == -errno.EXDEV:
+        goal = tree.view.inside(new)
+        tree.failed_crossings[goal] = f"could not link a nameless file as {as_pattern(goal)}. Make it in that folder"
+
+
+def _follow_up(tree: Tree, name: str, arguments: tuple[int, ...], path: str) -> None:
+    if not (failure := tree.failed_crossings.get(path)):
+        return
+    if _uses_contents(name, arguments):
+        raise CannotGoOn(f"rank {tree.setup.number} {failure}")
+    if _makes_up(name, arguments):
+        del tree.failed_crossings[path]
+
+
+def _uses_contents(name: str, arguments: tuple[int, ...]) -> bool:
+    """Whether the call runs its path, or opens it to read or add to what is there."""
+    if (flags := open_flags(name, arguments)) is None:
+        return name.startswith("execve")
+    if flags & (os.O_TRUNC | os.O_EXCL | os.O_PATH | os.O_DIRECTORY):
+        return False
+    return flags & os.O_ACCMODE != os.O_WRONLY or bool(flags & os.O_APPEND)
 
 
 def _makes_up(name: str, arguments: tuple[int, ...]) -> bool:

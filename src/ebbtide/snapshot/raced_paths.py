@@ -29,6 +29,7 @@ from ebbtide.snapshot.x86_64 import CALL_NUMBERS, Registers
 
 _CHANGES_FOLDER, _REPLACES_DESCRIPTOR = ("chdir", "fchdir"), ("dup2", "dup3")
 STOPS = dict.fromkeys([*_CHANGES_FOLDER, *_REPLACES_DESCRIPTOR], ALWAYS)
+_OPENS = [str(CALL_NUMBERS[name]) for name in ("open", "openat", "creat")]  # as /proc shows them
 _MAKES_ANEW = os.O_CREAT | os.O_EXCL
 
 
@@ -49,8 +50,16 @@ def take_turn(tree: Tree, task: Task, name: str, arguments: tuple[int, ...]) -> 
 def _is_affected(other: Task, name: str, arguments: tuple[int, ...]) -> bool:
     """Whether another thread may be about to make a call whose meaning this one of `STOPS` would change."""
     if name in _CHANGES_FOLDER:
-        return bool(other.arguments_under_way and other.at_return)
+        return bool(other.arguments_under_way and other.at_return) and not _waits_in_an_open(other)
     return bool(other.leases) or as_int(arguments[1]) in map(as_int, other.arguments_under_way)
+
+
+def _waits_in_an_open(other: Task) -> bool:
+    """As for a named pipe's other end. It has taken its folder, and would take the new one if it were interrupted."""
+    with suppress(FileNotFoundError, ProcessLookupError):
+        number = procfs.read(f"/proc/{other.tid}/syscall").partition(" ")[0]
+        return number in _OPENS and other.status()["State"].startswith("S")
+    return False
 
 
 def give_resolved(tree: Tree, paths: list[NamedPath]) -> None:
@@ -87,7 +96,8 @@ def empty_at_return(tree: Tree, task: Task, name: str, registers: Registers, is_
             after.wind_back(number)
         elif not must_make and not failed(after.result):
             with suppress(FileNotFoundError), held(f"/proc/{task.tid}/fd/{after.result}") as file:
-                _cut(tree, file, 0)
+                if os.access(file, os.W_OK) or os.path.getsize(file):  # or else the open has made it, read-only
+                    _cut(tree, file, 0)
 
     task.at_return.insert(0, finish)  # it runs last, so that all others see the call's own result
     flags |= os.O_EXCL if must_make else 0

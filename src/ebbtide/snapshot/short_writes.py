@@ -6,6 +6,7 @@ The kernel then reports no error, only a smaller count, and many programs never 
 import errno
 import os
 import resource
+import stat
 from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -26,11 +27,14 @@ def as_heard(task: Task, name: str, arguments: tuple[int, ...], event: FileEvent
         spans = task.read_spans(arguments[1], as_int(arguments[2])) if name in _VECTORS else [arguments[1:3]]
         if result >= min(sum(size for _, size in spans), _MOST_IN_ONE_CALL_BYTES):
             return result
+        status = os.stat(f"/proc/{task.tid}/fd/{as_int(arguments[0])}")
+        if not stat.S_ISREG(status.st_mode):  # a named pipe takes only what it has room for
+            return result
         if lacks_room(Path(event.path).parent):
             return -errno.EDQUOT
         _read_byte(task, spans, result)
         limit = resource.prlimit(task.pid, resource.RLIMIT_FSIZE)[0]
-        if not 0 <= limit <= os.stat(f"/proc/{task.tid}/fd/{as_int(arguments[0])}").st_size:
+        if not 0 <= limit <= status.st_size:
             return -errno.ENOSPC  # and some room has been freed since
     return result
 
