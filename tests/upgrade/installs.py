@@ -21,6 +21,7 @@ from tests.snapshot.hosts import DOCKER, deny
 
 ROOT = Path(__file__).parents[2]
 FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES, CURRENT = "ed243df4", "b21e84fa", "current"
+RELEASE_0_6_0 = "91f67ddf"
 PIP = [sys.executable, "-m", "pip", "--quiet"]
 # Earlier releases do not read the variable that keeps parallel tests off each other's ports.
 WITH_OWN_PORTS = """

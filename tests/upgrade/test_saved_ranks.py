@@ -11,7 +11,15 @@ import pytest
 
 from ebbtide.protocol.api import ENDED
 from tests.conftest import eventually
-from tests.upgrade.installs import CURRENT, FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES, PIP, Install, printed
+from tests.upgrade.installs import (
+    CURRENT,
+    FIRST_WITH_IMAGES,
+    LAST_THAT_UNDID_OUTSIDE_FILES,
+    PIP,
+    RELEASE_0_6_0,
+    Install,
+    printed,
+)
 
 SAVED = Path(__file__).with_name("saved")
 PATIENCE_S = 150
@@ -76,7 +84,7 @@ class Site:
         return "-C", self.folder / "cluster", "--name", name, "--policy", "fixed", "--parsable"
 
 
-@pytest.mark.parametrize("release", [FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES])
+@pytest.mark.parametrize("release", [FIRST_WITH_IMAGES, LAST_THAT_UNDID_OUTSIDE_FILES, RELEASE_0_6_0])
 @pytest.mark.parametrize("is_plain", [False, True], ids=["namespaces", "plain"])
 def test_suspended_jobs_are_resumed_moved_and_rolled_back_after_an_upgrade(wheel_of, tmp_path, is_plain, release):
     install, site = Install(tmp_path / "install", wheel_of(release)), Site(tmp_path)
