@@ -138,3 +138,29 @@ def test_launchers_work_if_ebbtide_is_installed_in_a_folder_with_a_space(tmp_pat
         script = '"$(command -v srun)" --version; PATH=/usr/bin; mpirun --version'
         done = subprocess.run(["sh", "-c", script], env=variables | {"EBBTIDE_BATCH": ""}, capture_output=True)
     assert done.stdout.count(b"(Ebbtide)") == 2, done.stderr
+
+
+@pytest.mark.parametrize("end", ["\n", "\r\n"])
+def test_a_script_keeps_its_own_carriage_returns_and_gets_no_limit_on_its_threads(desk, monkeypatch, end):
+    monkeypatch.delenv("GOTO_NUM_THREADS", raising=False)
+    desk.put("job.sh", f"#!/bin/sh{end}echo 1x$GOTO_NUM_THREADS | tr x '\r' > out{end}")
+    desk.through("job.sh")
+    assert (desk.case / "out").read_bytes() == b"1\r\n"
+
+
+def test_a_job_that_asks_for_as_many_threads_as_ranks_is_not_taken_for_a_workflows_rule(desk):
+    names = "OMP_NUM", "GOTO_NUM", "OPENBLAS_NUM", "MKL_NUM", "NUMEXPR_NUM", "VECLIB_MAXIMUM"
+    exports = " ".join(f"{name}_THREADS=2" for name in names)
+    desk.put("job.sh", f"#SBATCH -n2 -c2\nexport {exports}\nsrun printenv OMP_NUM_THREADS > out")
+    desk.through("job.sh")
+    assert desk.text("out") == "2\n2\n"
+
+
+def test_a_tmpdir_that_the_program_makes_comes_back_and_one_that_is_left_out_is_named(desk):
+    step = "srun sh -c 'mkdir -p $TMPDIR; echo 42 > $TMPDIR/out'"
+    desk.put(".ebbtideignore", "ignored/")
+    desk.put("ignored/staged", "7")
+    desk.put("job.sh", f"TMPDIR=$PWD/made {step}\nexport TMPDIR=$PWD/ignored\n{step}\ncd made\n{step}")
+    desk.through("job.sh")
+    assert desk.text("made/out") == "42\n"
+    assert all(f"does not come back: {path}" in desk.text("slurm-*.out") for path in ("ignored", "../ignored"))

@@ -114,3 +114,21 @@ def test_each_batch_keeps_its_own_time_limit_and_size(desk):
     desk.put("inner.sh", "#SBATCH -t 600\nsrun -n 2 true")
     desk.through("--workers", "1", "outer.sh")
     assert {(job.limits.max_time_s, job.limits.workers) for job in desk.jobs()} == {(660, 1), (39600, 2)}
+
+
+READERS = (
+    "mapfile lines < <(srun ./solver)",
+    "cat <(srun ./solver | cat) > lines",
+    "mkfifo ../pipe; srun ./solver > ../pipe & cat ../pipe",
+)
+
+
+@pytest.mark.parametrize("reader", READERS)
+def test_a_script_that_waits_only_for_a_jobs_output_does_not_go_on_after_a_cancel(desk, reader):
+    desk.put("solver", SOLVER)
+    desk.put("job.sh", f"#!/bin/bash\ncat <(srun echo whole) > first\n{reader}\necho > published")
+    batch = desk.submit("job.sh")
+    run_command("cancel", desk.wait_until_printed("step"), cwd=desk.case)
+    desk.wait(batch)
+    assert desk.text("first") == "whole\n" and not desk.text("published")
+    assert desk.text("slurm-*.out").endswith("status 143\n")

@@ -22,7 +22,8 @@ WRAPPERS = {  # so that ranks are also saved and moved within MPI_Init, after ot
     "staggered": 'r=${PMI_RANK:-$OMPI_COMM_WORLD_RANK}; sleep $r; "$@"; status=$?; sleep $((r * 2)); exit $status',
     "pipeline": 'set -o pipefail; cat | "$@" | cat',
 }
-ON_THE_SCRIPT = re.compile("ebbtide: (stopping the script|the script has ended)")  # its other lines are on the job
+# The other lines of a batch's log are Ebbtide's, on the job. A rank's error line counts only in the step's own file.
+ON_THE_SCRIPT = re.compile("E |ebbtide: (stopping the script|the script has ended)")
 SCRIPT = """#!/bin/bash
 #SBATCH --ntasks={}
 echo begun >> ../trace

@@ -13,7 +13,7 @@ import selectors
 import socket
 import struct
 import sys
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import asdict, dataclass, replace
 from functools import partial
@@ -99,8 +99,13 @@ class Link:
 class Gate:
     """The supervisor's end. Once it is closed, no launcher submits or returns."""
 
-    def __init__(self, settings: Settings, selector: selectors.BaseSelector) -> None:
-        """Its owner must call the `data` of each key that is ready in the `selector`."""
+    def __init__(
+        self, settings: Settings, selector: selectors.BaseSelector, hold: Callable[[int, list[str]], list[int]]
+    ) -> None:
+        """Its owner must call the `data` of each key that is ready in the `selector`.
+
+        `hold` takes a runner's process id and pipes, and opens descriptors that last until its launcher is let go.
+        """
         self.address = f"{os.getpid()}:{secrets.token_hex(12)}"
         self.is_open = True
         self.failure: str | None = None  # the reason, if it is a launcher that has closed the gate
@@ -108,7 +113,8 @@ class Gate:
         self.runners: set[socket.socket] = set()
         self.jobs: dict[str, Job] = {}  # by submission id, until the launcher is let go
         self.pipes: set[str] = set()  # that have taken a job's output, as /proc names them
-        self._settings, self._selector = settings, selector
+        self._settings, self._selector, self._hold = settings, selector, hold
+        self._held: dict[str, list[int]] = {}  # by submission id
         self._server = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._server.bind(_socket_name(self.address))
         self._server.listen(socket.SOMAXCONN)
@@ -120,6 +126,14 @@ class Gate:
             self.is_open, self.failure = False, failure
             for link in self.runners:
                 link.shutdown(socket.SHUT_WR)
+
+    def release_pipes(self) -> None:
+        while self._held:
+            self._release(next(iter(self._held)))
+
+    def _release(self, submission_id: str) -> None:
+        for descriptor in self._held.pop(submission_id, ()):
+            os.close(descriptor)
 
     def _accept(self) -> None:
         link, _ = self._server.accept()
@@ -141,6 +155,7 @@ class Gate:
                 self.runners.add(link)
                 self.jobs[submission_id] = Job(cluster, submission_id)
                 self.pipes.update(pipes)
+                self._held[submission_id] = self._hold(_peer(link).pid, pipes)
                 with suppress(ConnectionError):
                     socket.send_fds(link, [json.dumps(asdict(self._settings)).encode()], [sys.stderr.fileno()])
                 if is_step:
@@ -148,7 +163,9 @@ class Gate:
             case {"kind": "return", "failure": failure} if failure or not self.is_open:
                 self.close(failure)
             case {"kind": "return"}:
-                self.jobs.pop(self.fronts.pop(link).submission_id, None)
+                submission_id = self.fronts.pop(link).submission_id
+                self.jobs.pop(submission_id, None)
+                self._release(submission_id)
                 with suppress(ConnectionError):
                     link.send(b".")
             case _:  # the link's end, or a runner that has come too late

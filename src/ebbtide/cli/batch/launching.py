@@ -64,7 +64,7 @@ def run_options(launcher: str, asked: flags.Launch, batch: Settings) -> list[str
         options += ["--workers", str(min(workers, ranks))]
     if "SLURM_CPUS_PER_TASK" in chosen and "OMP_NUM_THREADS" not in {*environment, *chosen}:
         options += ["--threads", str(count(chosen["SLURM_CPUS_PER_TASK"]))]
-    if ranks > 1 and _is_a_rules_share(ranks, environment | chosen):
+    if ranks > 1 and _is_a_rules_share(ranks, chosen):
         print(f"ebbtide: the rule's {ranks} threads are taken for its {ranks} ranks, so each has one", file=sys.stderr)
         environment.update(dict.fromkeys(_OF_A_RULE, "1"))
     if (name := asked.name or environment.get("SLURM_JOB_NAME")) and name != batch.unchosen_name:
@@ -99,9 +99,14 @@ def _become_step(asked: flags.Launch, ranks: int, batch: Settings) -> tuple[Step
     return Step(len(tasks), input_to_all=asked.readers == "all", kills_on_bad_exit=kills), named | of_the_step
 
 
-def _is_a_rules_share(ranks: int, environment: Mapping[str, str]) -> bool:
-    """With `mpiexec -n {threads}`, a job would otherwise take the square of the cores that its rule has asked for."""
-    return all(environment.get(name) == str(ranks) for name in _OF_A_RULE)
+def _is_a_rules_share(ranks: int, chosen: Mapping[str, str]) -> bool:
+    """With `mpiexec -n {threads}`, a job would otherwise take the square of the cores that its rule has asked for.
+
+    A launcher's flag or `--cpus-per-task` speaks of each rank, so a job that has asked by those keeps its threads.
+    """
+    if chosen.get("SLURM_CPUS_PER_TASK") == str(ranks) or not chosen.keys().isdisjoint(_OF_A_RULE):
+        return False
+    return all(os.environ.get(name) == str(ranks) for name in _OF_A_RULE)
 
 
 def _workers(batch: Settings) -> int | None:

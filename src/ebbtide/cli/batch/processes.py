@@ -69,6 +69,28 @@ def has_input_to_finish(pid: int) -> bool:
     return False
 
 
+def write_ends_of(pipes: Collection[str], readers: Iterable[int]) -> list[int]:
+    """Opens, for writing, those of the `pipes` that one of these processes reads. They are named as in /proc."""
+    ends = []
+    for pid in readers:
+        with suppress(OSError):
+            for link in list(Path(f"/proc/{pid}/fd").iterdir()):
+                with suppress(OSError):
+                    if os.readlink(link) in pipes and link.lstat().st_mode & stat.S_IRUSR:
+                        ends.append(os.open(link, os.O_WRONLY | os.O_NONBLOCK))
+    return ends
+
+
+def named_pipes_of(pid: int) -> list[int]:
+    """Opens, for writing, the named pipes that this process prints to."""
+    ends = []
+    for link in Path(f"/proc/{pid}/fd/1"), Path(f"/proc/{pid}/fd/2"):
+        with suppress(OSError):
+            if link.is_fifo() and link.readlink().is_absolute():
+                ends.append(os.open(link, os.O_WRONLY | os.O_NONBLOCK))
+    return ends
+
+
 def may_serve_others(pid: int) -> bool:
     """Whether it holds the reading end of a pipe, a socket or a terminal, so that a job's output may wait for it."""
     try:

@@ -51,7 +51,7 @@ class Run:
 
     def __init__(self, script: LaidOut, settings: Settings) -> None:
         self._script, self._selector = script, selectors.DefaultSelector()
-        self._gate = Gate(replace(settings, script=str(script.path)), self._selector)
+        self._gate = Gate(replace(settings, script=str(script.path)), self._selector, _hold_callers_pipes)
         self._pid = 0  # of the script
         self._status: int | None = None  # of the script, once it has ended
         self._stop: int | None = None  # the first signal that the user has sent
@@ -112,6 +112,7 @@ class Run:
                 )
         processes.send(members, signal.SIGCONT)
         processes.send(fronts, signal.SIGKILL)
+        self._gate.release_pipes()
 
     def _has_cleaned_up(self, filters: set[int]) -> bool:
         if self._gate.failure:  # only a trap for EXIT can still call a launcher, and the rest of that trap should run
@@ -183,6 +184,11 @@ class Run:
             if is_done() or time.monotonic() > deadline:
                 return
             wait_s = LOOK_EVERY_S
+
+
+def _hold_callers_pipes(runner: int, pipes: list[str]) -> list[int]:
+    """No shell waits for the launcher in `< <(srun ...)`, but only for the end of its output, so that is held back."""
+    return processes.write_ends_of(pipes, processes.callers_of([runner])) + processes.named_pipes_of(runner)
 
 
 def _become_script(supervisor: int) -> None:

@@ -2,7 +2,7 @@
 
 import codecs
 import os
-import sys
+import re
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -35,7 +35,7 @@ class Script:
     def read(cls, path: Path) -> Self:
         if not path.is_file() or path.stat().st_size > MOST_BYTES:
             raise ConfigError(f"{path} is not a script of up to 4 MiB. For a program, use `ebbtide run`")
-        text = path.read_text(sys.getfilesystemencoding(), "surrogateescape").removeprefix(os.fsdecode(codecs.BOM_UTF8))
+        text = _with_unix_line_ends(os.fsdecode(path.read_bytes().removeprefix(codecs.BOM_UTF8)))
         if "\0" in text:
             raise ConfigError(f"{path} is a compiled program, which `ebbtide run` takes, or is saved as UTF-16")
         if not text.strip():
@@ -86,6 +86,12 @@ class Script:
             original = LaidOut(self.path, lambda: os.pread(file, len(submitted) + 1, 0) != submitted)
             return None if original.is_spoilt() else original
         return None
+
+
+def _with_unix_line_ends(text: str) -> str:
+    """A lone carriage return is the script's own, as in `tr -d '^M'`, unless the first line ends in one too."""
+    text = text.replace("\r\n", "\n")
+    return text.replace("\r", "\n") if re.match("[^\n]*\r", text) else text
 
 
 def _link(path: Path, target: Path, cleanup: ExitStack) -> bool:
