@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.test_erase import configured
+from tests.cluster.test_read_only_folders import AS_A_USER
 from tests.conftest import run_command
 from tests.docs.pages import listings
 from tests.upgrade.installs import FIRST_WITH_IMAGES, Install
@@ -41,6 +42,18 @@ def test_a_restore_brings_a_job_back_onto_a_volume_within_the_directory(tmp_path
     launcher = ["unshare", "--mount", *(["--map-root-user"] if os.geteuid() else [])]
     done = shell(tmp_path, before, BACK_UP, "ebbtide delete one || exit", RESTORE, after, launcher=launcher)
     assert done.returncode == 0 and "the answer" in done.stdout, done.stderr
+
+
+def test_an_ordinary_user_backs_up_and_restores_though_folders_are_closed(tmp_path):
+    (tmp_path / "cluster.toml").write_text(CLUSTER)
+    leave_closed = """
+    ebbtide down >&2 && mkdir -p cluster/{notes,job-directories/left} || exit
+    touch cluster/{notes,job-directories/left}/file
+    chmod 555 cluster/notes && chmod 0 cluster/job-directories/left || exit
+    """
+    steps = leave_closed, BACK_UP, "echo backup $?", leave_closed, RESTORE, "echo restore $?"
+    done = shell(tmp_path, "ebbtide up cluster.toml", *steps, launcher=AS_A_USER)
+    assert "backup 0\n" in done.stdout and done.stdout.endswith("restore 0\n"), done.stderr
 
 
 def test_a_backup_that_fails_stops_and_is_never_restored(tmp_path):
