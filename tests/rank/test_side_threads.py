@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import shutil
 import threading
 import time
 
@@ -61,6 +62,37 @@ def test_a_thread_that_waits_in_a_callback_of_hdf5_holds_up_no_step(tmp_path):
         is_inside.wait()
 
     run_plainly(job_of(1, step))
+
+
+def test_hdf5_files_are_flushed_while_a_thread_reads_in_a_loop(tmp_path):
+    def step(block, state):
+        import h5py
+
+        if not block.iteration:
+            step.log = h5py.File(tmp_path / "log.h5", "w")
+            step.ends, step.is_reading = threading.Event(), threading.Event()
+
+            def read():  # as h5py's reads do, it lets other threads run only while it has the lock
+                while not step.ends.is_set():
+                    with h5py._objects.phil:
+                        step.is_reading.set()
+                        time.sleep(0.02)
+
+            threading.Thread(target=read).start()
+        shutil.copy(tmp_path / "log.h5", tmp_path / f"before-{block.iteration}.h5")
+        step.log[str(block.iteration)] = block.iteration
+        step.is_reading.clear()
+        step.is_reading.wait()
+        if block.iteration == 5:
+            step.ends.set()
+        return step.ends.is_set()
+
+    import h5py
+
+    run_plainly(job_of(1, step))
+    for iteration in range(1, 6):
+        with h5py.File(tmp_path / f"before-{iteration}.h5") as log:
+            assert len(log) == iteration
 
 
 def test_a_long_send_returns_while_its_receiver_makes_no_call(tmp_path):

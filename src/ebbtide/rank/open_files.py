@@ -8,18 +8,15 @@ import ctypes
 import gc
 import io
 import sys
-import time
+import threading
 import weakref
 from contextlib import suppress
 from typing import IO, Any
 
 _written = weakref.WeakKeyDictionary[IO[Any], None]()  # unlike a set, it keeps the order
 _process = ctypes.CDLL(None)
-_HDF5_PATIENCE_S = 1.0
-
-
-class _Hdf5:
-    was_busy = False  # at the last flush
+_HDF5_PATIENCE_S = 10.0
+_is_flush_queued = threading.Event()  # for h5py's lock
 
 
 def note_open_file(stream: IO[Any]) -> None:
@@ -56,17 +53,26 @@ def _is_compressed(stream: object) -> bool:
 def _flush_hdf5(h5py: Any) -> None:
     """Holds h5py's lock, so that no thread closes a file meanwhile.
 
-    A thread keeps that lock while it runs a callback, and may wait there for the next step. So this gives up in time.
+    A thread keeps that lock while it runs a callback, and may wait there for the next step. The lock has no timeout,
+    and polling never gets it from a thread that reads in a loop. So a thread of ours queues for it.
     """
-    lock, deadline = h5py._objects.phil, time.monotonic() + (0 if _Hdf5.was_busy else _HDF5_PATIENCE_S)
-    while not (is_locked := lock.acquire(False)) and time.monotonic() < deadline:
-        time.sleep(0.001)
-    _Hdf5.was_busy = not is_locked
-    if is_locked:
+    lock = h5py._objects.phil
+    if lock.acquire(False):
         try:
             _flush_hdf5_files(h5py)
         finally:
             lock.release()
+    elif not _is_flush_queued.is_set():  # or else that flush will also cover this hook
+        _is_flush_queued.set()
+        flusher = threading.Thread(target=_flush_hdf5_in_turn, args=[h5py], name="ebbtide-hdf5", daemon=True)
+        flusher.start()
+        flusher.join(_HDF5_PATIENCE_S)
+
+
+def _flush_hdf5_in_turn(h5py: Any) -> None:
+    with h5py._objects.phil:
+        _is_flush_queued.clear()
+        _flush_hdf5_files(h5py)
 
 
 def _flush_hdf5_files(h5py: Any) -> None:
