@@ -17,13 +17,13 @@ So [whatever they change, changes the answer by chance](bugs/checkpoint-runs-the
 ## As built
 
 - A container's subclass is read through the collector, and a number's, a text's or an array's through its base. No iterator is run.
-- The user's other classes are read by their attributes and slots. If a compiled base holds more, and the user has overridden any of its methods, the object is unreadable: `--from` takes it for changed, and `once` does not trust it.
+- The user's other classes are read by their attributes and slots. If a compiled base holds more, it is pickled [under a guard](bugs/once-refuses-a-subclass.md). Should that need one of the user's overrides, the object is unreadable: `--from` takes it for changed, and `once` does not trust it.
 - `once` and `shared` let a package pickle its own objects, since the job has chosen the moment. A checkpoint lets only Python, NumPy and packages' compiled classes do so. A package's Python class is read by its attributes,
   so `--from` misses what it keeps behind a handle, as the manual says.
 - Arrays are hashed in place, or in pieces of 256 KiB. A broadcast is undone, and windows that overlap are hashed by the memory that they span. A checkpoint does not read a read-only map, and a `numpy.memmap` is unreadable, as it was.
   Other maps are read where they lie, which takes only the kernel's cache.
 
-A package's compiled class may still copy its contents as it pickles them. Nothing else can read those.
+A package's compiled class [may still copy its contents](bugs/package-objects-are-misread.md) as it pickles them. Nothing else can read those.
 
 ## Cost
 

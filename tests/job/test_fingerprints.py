@@ -5,6 +5,8 @@ import collections
 import importlib.util
 import mmap
 import random
+import re
+import sys
 import tracemalloc
 import warnings
 import weakref
@@ -72,6 +74,21 @@ def test_a_checkpoint_calls_no_method_of_a_packages_class(base):
 def test_what_only_the_users_code_could_read_is_unreadable():
     one, calls = spied_on(random.Random, (), "getstate")
     assert not fingerprint(one).is_whole and not calls
+
+
+@pytest.mark.parametrize("look", Look)
+@pytest.mark.parametrize(("base", "hook"), [(random.Random, "random"), (np.random.RandomState, "normal")])
+def test_an_override_that_pickling_does_not_call_leaves_a_compiled_class_readable(base, hook, look):
+    one, calls = spied_on(base, (), hook)
+    before = fingerprint(one, look=look)
+    assert before.is_whole and fingerprint(one, look=look) == before and not calls and not sys.getprofile()
+    getattr(base, hook)(one)
+    assert fingerprint(one, look=look) != before
+
+
+def test_a_regular_expression_is_read():
+    first, second = (fingerprint(re.compile(text)) for text in "ab")
+    assert first.is_whole and first != second
 
 
 def test_a_proxy_is_read_as_its_object():

@@ -10,6 +10,7 @@ import dis
 import functools
 import gc
 import logging
+import re
 import sys
 import types
 import warnings
@@ -27,14 +28,16 @@ from ebbtide.job.api import Group, Job
 from ebbtide.job.grid import Grid
 from ebbtide.job.inputs import Input
 from ebbtide.job.introspection import (
+    OwnCodeIsNeeded,
     attributes_of,
     compiled_base,
     dictionary_of,
     has_own_code,
     is_own,
     is_standard,
-    pickling_may_run_own_code,
+    overrides_in,
     public_globals,
+    reduce_without,
 )
 
 MOST_OBJECTS = 100_000  # which take about 0.1 s
@@ -99,6 +102,7 @@ class _Way(Enum):
     REFERENTS = auto()  # as the garbage collector finds them
     NUMBER = auto()
     PICKLE = auto()
+    GUARDED_PICKLE = auto()  # which ends if it calls one of the user's overrides
     NONE = auto()
 
 
@@ -136,7 +140,7 @@ def walk(
                     passed.append(one.base)
                 try:
                     stack += len(parts := reader.parts(one)), *parts
-                except Exception:  # a library may refuse `pickle` with any error
+                except (Exception, OwnCodeIsNeeded):  # a library may refuse `pickle` with any error
                     unreadable.append(one)
     return Walk(hasher.digest(), not (unreadable or stack), [one for _, one in seen.values()] + passed, unreadable)
 
@@ -182,6 +186,8 @@ class _Reader:
             return [_digest(piecewise.pieces_of_sequence(one, builtin)), kind, attributes_of(one)]
         if issubclass(kind, _NAMED):
             return [one.__name__]
+        if kind is re.Pattern:  # which only `copyreg` can pickle
+            return [one.pattern, one.flags]
         if issubclass(kind, logging.Logger):
             return [dictionary_of(one).get("name")]
         if issubclass(kind, Grid | Input):  # their private attributes are caches
@@ -241,6 +247,8 @@ class _Reader:
                 return [vars(compiled_base(kind))["__getnewargs__"](one), kind, attributes_of(one)]
             case _Way.PICKLE:  # both what `pickle` sees and what it leaves out. Its iterators are read, not run.
                 return [kind.__reduce_ex__(one, 4), dictionary]
+            case _Way.GUARDED_PICKLE:
+                return [reduce_without(overrides_in(kind), one), kind, attributes_of(one)]
         raise _Unreadable
 
     def _way_for(self, kind: type) -> _Way:
@@ -249,11 +257,13 @@ class _Reader:
             return _Way.REFERENTS
         if base in (int, float, complex):
             return _Way.NUMBER
-        may_run_own_code = pickling_may_run_own_code(kind)
+        may_run_own_code = bool(overrides_in(kind))
         is_for_a_call = self._look is Look.FOR_A_CALL
         if base is not object:  # nothing but its own pickling can read what a compiled class holds
             is_own_extension = is_own(sys.modules.get(base.__module__))
-            return _Way.NONE if may_run_own_code or (is_own_extension and not is_for_a_call) else _Way.PICKLE
+            if is_own_extension and not is_for_a_call:
+                return _Way.NONE
+            return _Way.GUARDED_PICKLE if may_run_own_code else _Way.PICKLE
         foreign = [one for one in kind.__mro__[:-1] if not has_own_code(one)]
         may_ask = is_for_a_call or all(map(is_standard, foreign))
         return _Way.PICKLE if foreign and may_ask and not may_run_own_code else _Way.ATTRIBUTES

@@ -13,6 +13,7 @@ _ASKED_BY_PICKLE = frozenset({"__getnewargs__", "__getnewargs_ex__", "__getattr_
 _NOT_ASKED_BY_PICKLE = frozenset(
     {"__init__", "__new__", "__repr__", "__str__", "__doc__", "__module__", "__dict__", "__weakref__", "__slots__"}
     | {"__annotations__", "__firstlineno__", "__static_attributes__", "__slotnames__", "__eq__", "__hash__"}
+    | {"__del__"}
 )
 
 
@@ -72,8 +73,30 @@ def compiled_base(kind: Any) -> type:
     return kind  # type: ignore[no-any-return]
 
 
-def pickling_may_run_own_code(kind: type) -> bool:
-    """Whether the user has written one of its hooks, or overridden a method that a library's hook might call."""
+def overrides_in(kind: type) -> list[Any]:
+    """The hooks of `pickle` that the user has written, and overrides of methods that a library's hook might call."""
     own = [base for base in kind.__mro__ if has_own_code(base) and not is_compiled(base)]
     inherited = _ASKED_BY_PICKLE.union(*(vars(base) for base in kind.__mro__ if base not in own))
-    return any(name in inherited and name not in _NOT_ASKED_BY_PICKLE for base in own for name in vars(base))
+    asked = inherited - _NOT_ASKED_BY_PICKLE
+    return [member for base in own for name, member in list(vars(base).items()) if name in asked]
+
+
+class OwnCodeIsNeeded(BaseException):
+    """It is no `Exception`, so that a library does not catch it and go on."""
+
+
+def reduce_without(overrides: list[Any], one: object) -> object:
+    """What `pickle` sees of the object. If that calls one of these functions, it ends before their first line."""
+    if sys.getprofile() or any(type(member) is not types.FunctionType for member in overrides):
+        raise OwnCodeIsNeeded
+    barred = {id(function.__code__) for function in overrides}
+
+    def bar(frame: types.FrameType, event: str, _: object) -> None:
+        if event == "call" and id(frame.f_code) in barred:
+            raise OwnCodeIsNeeded
+
+    sys.setprofile(bar)
+    try:
+        return type(one).__reduce_ex__(one, 4)
+    finally:
+        sys.setprofile(None)
