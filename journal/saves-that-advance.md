@@ -45,3 +45,13 @@ A small job's stop takes as long as before. Three runs each, on four cores of a 
 | --- | --- | --- |
 | `suspend --wait` | 1.82, 1.87, 2.61 | 1.85, 2.24, 1.26 |
 | `cancel` | 2.02, 1.52, 1.41 | 1.66, 1.89, 1.67 |
+
+## Stories that fail under other draws
+
+While this change had shifted the simulation's random draws, some tests with a fixed seed failed. A tester (a model) then ran them under other seeds.
+Ten tests of `test_turns`, `test_slow_store`, `test_copies` and `test_notices` failed under some. Nine fail under the same seeds in 0.6.0, and the other is new. None lost work or was failed by the judge.
+
+- Seven have a bound in seconds, or expect an order, that a drawn slow machine or a drawn delay overruns. Four suspensions all stored after 9.4 s, where 8 are allowed, on machines of 0.3 to 0.5 times the speed. A task left 8.5 s into a notice of 8. Copies came 31.9 s apart, where 30 are allowed.
+- Three count saves within a fixed time, or assume which machines hold a copy, or that the first copy in the story is that of their own job.
+
+So read such a failure's story before suspecting a change. Of 600 fresh seeds with `--copying`, `--slow-store`, `--spot` and all three, none failed.

@@ -7,6 +7,7 @@ from msgspec import structs
 
 from ebbtide.control.core import archiver
 from ebbtide.control.core.job_events import edits
+from ebbtide.control.core.lifecycle import Event
 from ebbtide.control.core.requests.refusals import ConflictError
 from ebbtide.job.spec import Program
 from ebbtide.protocol.control import Taken
@@ -125,3 +126,14 @@ def test_a_programs_edit_is_shown_as_taken_only_once_a_save_holds_it(world):
     assert edits.status(job, 1).state == "unsaved"
     edits.record_taken(job, world.now, {1: Taken(job.record.term + 1, job.work.saved_iteration)})
     assert edits.status(job, 1).state == "taken" and edits.status(job, 1).is_early
+
+
+@pytest.mark.parametrize(("beyond_the_end", "state"), [(0, "taken"), (1, "missed")])
+def test_an_edit_is_missed_if_a_python_job_has_gone_back_and_ended_before_it(world, beyond_the_end, state):
+    job = world.core.jobs[world.start()]
+    world.until(lambda: job.work.saved_iteration)
+    edits.add(job, world.now, "first", "deck")
+    edits.record_taken(job, world.now, {1: Taken(job.record.term, job.work.saved_iteration + beyond_the_end)})
+    job.end(world.now, Event.COMPLETE)
+    is_logged = any("before it could take edit 1" in line.text for _, line in job.log.lines)
+    assert (edits.status(job, 1).state, is_logged) == (state, state == "missed")

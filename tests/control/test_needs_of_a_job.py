@@ -86,6 +86,7 @@ def test_a_job_waits_for_an_edit_until_it_is_back_or_its_owner_gives_it_up(world
     if not is_lost:
         world.blobs.objects |= away
     world.commands.resume(world.now, world.key(), job.id)  # before the controller has looked again
+    assert "goes on without edit 1" in world.status(job.id).reason
     world.until(lambda: recovered(world, job.id, 2), 120)
     assert edits.status(job, 1).state == ("dropped" if is_lost else "waiting")
 

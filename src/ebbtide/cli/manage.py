@@ -183,6 +183,8 @@ def resume(client: Client, jobs: tuple[str, ...], all_stopped: bool, wait: bool,
         click.echo("No job is left that `ebbtide down` suspended.")
     # A cancelled job can be resumed only after those that it awaits.
     for found in _each(chosen, lambda job: client.resume(job, **change), in_order=bool(jobs)):
+        if found.state == "recovering" and found.reason:  # it was not stopped, so the resume may give something up
+            output.remark(f"{found.id}: {found.reason}.")
         if wait:
             found = _wait_while(client, found, {"queued", "starting", "recovering"}, "Resuming")
             if found.state not in ("running", "completed"):

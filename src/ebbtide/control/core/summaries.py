@@ -136,6 +136,8 @@ def obstacle(job: Job) -> str | None:
         return f"it waits while the files of {job.lacks_files_of} are copied in the checkpoint store"
     if job.context.store.differs and not job.has_tasks:
         return "it waits, since the records and the checkpoint store are of different times"
+    if job.restarts.awaits_upload and (forgone := job.restarts.forgone_edit):
+        return f"it goes on without edit {forgone}, unless the checkpoint store has that by now; if not, put it again"
     if job.restarts.awaits_upload:
         lack = job.restarts.lack or Lack("its code")
         way_out = f". If that is lost, `ebbtide resume {job.id}` goes on without it" if lack.edit else ""

@@ -49,8 +49,10 @@ def give_up(job: Job, now: float, number: int) -> None:
 
 def status(job: Job, number: int) -> EditStatus:
     edit = job.record.edits[number - 1]
+    if job.record.state == "completed" and number in job.missed_edits:
+        return EditStatus(number, edit.files, edit.put_at, "missed")
     if edit.taken is None:
-        return EditStatus(number, edit.files, edit.put_at, "missed" if job.record.state == "completed" else "waiting")
+        return EditStatus(number, edit.files, edit.put_at, "waiting")
     if edit.taken.is_dropped:
         return EditStatus(number, edit.files, edit.put_at, "dropped")
     iteration, is_program = max(edit.taken.iteration, 0), job.spec.program is not None
