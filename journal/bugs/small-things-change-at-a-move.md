@@ -1,6 +1,6 @@
 # Some ids, counters and bindings changed at a move
 
-Status: open
+Status: partly fixed
 
 **Found by** an independent tester (a model), from what the manual and the journal admit. Each row has been reproduced, and none gave a warning.
 
@@ -31,8 +31,13 @@ LAMMPS under Open MPI, OpenFOAM's `icoFoam`, and a program that calls OpenMP and
 so its answer could differ from `mpiexec`'s. A folder on a file server has one order on all hosts, and is left alone.
 
 **What a move still changes** is in [the manual](../../docs/limits.md#what-changes-at-a-move). It is what two hosts differ in under `mpiexec` too, and times that no two runs share.
-One case is an estimate: a file whose last change before the move was a rename or a `chmod`, and about which the rank had never asked, shows the time of its last write.
+One case was an estimate: a file whose last change before the move was a rename or a `chmod`, and about which the rank had never asked, showed the time of its last write.
 
 **Test.** `tests/snapshot/test_moves.py` and `tests/snapshot/test_counters.py` have one for each row.
 
-**Open again.** An independent tester (a model) noted that the estimated `ctime` is false, and we reproduced it after a `chmod`. The tracer could note the time of each rename and change of mode, as it does those that a rank asks for. The expected failure is in `tests/known_issues/test_other_answers.py`.
+**Open again.** An independent tester (a model) noted that the estimated `ctime` is false, and we reproduced it after a `chmod`.
+
+**Fix.** The tracer now notes each file in the job's folder that the rank renames, links or gives other attributes, as it does those that the rank asks about.
+Each costs every capture an `lstat`. After 10,000 changes of mode, a first save took 589 to 792 ms, against 552 to 716 (three runs each, on a host with four times its load).
+
+**Left.** Such a change by another rank, or in `TMPDIR`. The former needs the `ctime` in the listing of the job's folder, which is a stored format. The expected failure is in `tests/known_issues/test_other_answers.py`.

@@ -143,10 +143,12 @@ async def test_a_moved_rank_has_a_home_that_exists_on_its_new_host(tmp_path):
         expect(await run.finish() == "", "HOME is that of the first host")
 
 
-@known("nothing can set a ctime, and only those that a rank has asked for are noted")
-async def test_a_change_of_mode_still_dates_a_file_after_a_move():
-    before = "os.close(os.open('old', os.O_CREAT)); os.utime('old', (1, 1)); os.chmod('old', 0o600)"
-    await expect_no_difference(before, "print(os.stat('old').st_ctime > 1)")
+@known("nothing can set a ctime, and the tracer notes only the rank's own changes in the job's folder")
+async def test_a_change_of_mode_still_dates_a_temporary_file_after_a_move():
+    make = "old = os.environ['TMPDIR'] + '/old'; os.close(os.open(old, os.O_CREAT))"
+    await expect_no_difference(
+        f"{make}; os.utime(old, (1, 1)); os.chmod(old, 0o600)", "print(os.stat(old).st_ctime > 1)"
+    )
 
 
 @known("blocks run no main block, and a library's settings are not compared")

@@ -119,6 +119,13 @@ async def test_a_files_ctime_stays_until_it_changes(mode):
     assert await after_moves(CHANGE_TIMES, after, mode) == "True\nTrue"
 
 
+async def test_a_change_of_mode_or_name_still_dates_a_file_that_the_rank_has_not_asked_about(mode):
+    before = """for name in "abc": os.close(os.open(name, os.O_CREAT))
+time.sleep(0.05), os.chmod("a", 0o600), os.rename("b", "d"), os.link("c", "e")"""
+    after = "print([os.stat(name).st_ctime > os.stat(name).st_mtime for name in 'acde'])"
+    assert await after_moves(before, after, mode) == str([True] * 4)
+
+
 async def test_files_that_a_rank_has_not_asked_about_keep_their_order_by_ctime(mode):
     before = "for name in 'qwertyuiop': open(name, 'w'), time.sleep(0.02)"
     assert await after_moves(before, "print(*sorted(os.listdir(), key=os.path.getctime), sep='')", mode) == "qwertyuiop"

@@ -1,5 +1,6 @@
 """The wall round a rank whose job is not an operator's, with dummy secrets, on each kind of host."""
 
+import errno
 import os
 import socket
 import tempfile
@@ -14,6 +15,7 @@ from ebbtide.snapshot import fence, wall, wall_calls
 from ebbtide.snapshot.errors import CannotGoOn, Unfit, Unsavable
 from ebbtide.snapshot.host import this_host
 from ebbtide.snapshot.setup import Mode, Withheld
+from ebbtide.snapshot.x86_64 import CALL_NUMBERS
 from tests.snapshot.hosts import HOSTS
 from tests.snapshot.rig import Run
 
@@ -105,6 +107,13 @@ def test_a_rank_reads_what_any_user_may_and_a_listed_python(host):
         "print(bool(ctypes.CDLL(None).tmpfile()), os.geteuid() != 0)": "True True",
     }
     assert host.run(with_own_python, list(scripts)) == list(scripts.values())
+
+
+def test_a_rank_has_no_keyring(host):
+    """The arguments are void, so a call that did run would fail otherwise, and touch no key."""
+    call = "libc = ctypes.CDLL(None, use_errno=True); print(libc.syscall({}, -1, 0, 0, 0, 0), ctypes.get_errno())"
+    scripts = [call.format(CALL_NUMBERS[name]) for name in ("add_key", "request_key", "keyctl")]
+    assert host.run(outcomes, scripts) == [f"-1 {errno.ENOSYS}"] * 3
 
 
 async def with_own_python(scripts):

@@ -15,6 +15,7 @@ from array import array
 from contextlib import suppress
 
 from ebbtide.snapshot import procfs
+from ebbtide.snapshot.file_events import Create, FileEvent, Rename, SetAttributes
 from ebbtide.snapshot.head import Head
 from ebbtide.snapshot.procfs import Inode
 from ebbtide.snapshot.setup import is_within
@@ -53,7 +54,7 @@ class Identities:
         return self.known(procfs.inode(os.lstat(path)))
 
     def change_time_ns(self, now: Inode, modified_ns: int, changed_ns: int, is_own: bool) -> int:
-        """As the rank is to see it. A restored file of its own that it has not asked about shows its `mtime`."""
+        """As the rank is to see it. A restored file of its own that was not noted shows its `mtime`."""
         if changed_ns > self._restored_ns:
             return changed_ns
         was_modified_ns, was_changed_ns = self._change_times.get(self.known(now), (None, 0))
@@ -80,6 +81,19 @@ class Identities:
             self._seen_elsewhere[path] = self._seen_elsewhere.pop(path, None)
             if len(self._seen_elsewhere) > _KEPT_ELSEWHERE:
                 del self._seen_elsewhere[next(iter(self._seen_elsewhere))]
+
+    def note_change(self, event: FileEvent) -> None:
+        """These changes set a file's `ctime` and not its `mtime`, so the one can no longer stand in for the other."""
+        match event:
+            case SetAttributes(path):
+                paths = [path]
+            case Rename(old, new, exchange):
+                paths = [old, new] if exchange else [new]
+            case Create(path, link_to=str(old)):
+                paths = [old, path]
+            case _:
+                return
+        self._seen.update(filter(self._view.mount_of, paths))
 
     def note_listed(self, entry: str) -> None:
         self._listed.add(folder := entry.rpartition("/")[0])

@@ -54,8 +54,11 @@ When = Sequence[Sequence[Test]]
 ALWAYS: When = [[]]
 
 
-def program(*stops: Mapping[str, When]) -> bytes:
-    """A call that is named in any of `stops` stops only as they say. The table decides for the rest."""
+def program(*stops: Mapping[str, When], absent_calls: Sequence[str] = ()) -> bytes:
+    """A call that is named in any of `stops` stops only as they say. The table decides for the rest.
+
+    The `absent_calls` fail as on a kernel that lacks them.
+    """
     code: list[_Instruction] = [(_LOAD, 0, 0, _ARCH_AT), (_IF_EQUAL, 1, 0, x86_64.AUDIT_ARCH), _return(_KILL)]
     code.append((_LOAD, 0, 0, _NUMBER_AT))
     verdicts = {number: _VERDICTS[table.treatment(name)] for number, name in x86_64.CALL_NAMES.items()}
@@ -66,6 +69,7 @@ def program(*stops: Mapping[str, When]) -> bytes:
         else:
             verdicts[x86_64.CALL_NUMBERS[name]] = _STOP
     absent = _VERDICTS[Treatment.ABSENT]
+    verdicts |= {x86_64.CALL_NUMBERS[name]: absent for name in absent_calls}
     for verdict, numbers in itertools.groupby(range(max(verdicts) + 1), lambda number: verdicts.get(number, absent)):
         code += [(_IF_ABOVE, 1, 0, max(numbers)), _return(verdict)]
     return _assemble([*code, _return(absent)])

@@ -65,6 +65,7 @@ _CALLS = {
         pkey_free pkey_mprotect modify_ldt perf_event_open userfaultfd name_to_handle_at
     """,
 }
+KEYRING_CALLS = "add_key", "request_key", "keyctl"  # absent behind a wall, since the keys are the cluster's user's
 _TREATMENTS = {name: treatment for treatment, names in _CALLS.items() for name in names.split()}
 
 
