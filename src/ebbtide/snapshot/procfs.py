@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from ebbtide.base import linux
 from ebbtide.snapshot import x86_64
 
+LEFT_OPEN = "/proc/sys/kernel/yama/ptrace_scope"  # MPICH reads one byte of it in MPI_Init, and never closes it
 DELETED = " (deleted)"
 STACK = "[stack]"
 SYSTEMS_FILES = "/usr/lib/", "/usr/lib64/", "/usr/share/", "/etc/"  # every program maps a dozen, such as its locale
@@ -111,7 +112,7 @@ def read_by(tid: int) -> set[tuple[int, str]]:
     for number in map(int, os.listdir(f"/proc/{tid}/fd")):
         with suppress(FileNotFoundError):  # another thread has closed it
             name = os.readlink(f"/proc/{tid}/fd/{number}")
-            if re.match(r"/(proc|sys)(/|$)", name) and not can_be_opened_again(tid, number):
+            if re.match(r"/(proc|sys)(/|$)", name) and name != LEFT_OPEN and not can_be_opened_again(tid, number):
                 found.add((number, name))
     return found
 

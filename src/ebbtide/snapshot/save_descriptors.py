@@ -158,6 +158,8 @@ class DescriptorReader:
         return PipeEnd(key)
 
     def _file(self, held: _Held) -> RegularFile:
+        if held.name == procfs.LEFT_OPEN and not held.flags & (os.O_ACCMODE | os.O_PATH):
+            return RegularFile(self._sources.of_setting(held.link, held.status), held.position)
         if held.name in DEVICES or procfs.can_be_opened_again(held.task.tid, held.number):
             return RegularFile(Named(held.name.encode()), 0)
         match stat.S_IFMT(held.status.st_mode):
