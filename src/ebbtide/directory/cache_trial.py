@@ -25,6 +25,7 @@ from ebbtide.base.lookups import Lookups
 
 TRIALS = ".trials"
 PATIENCE_S = 60.0  # for each word of the other side
+_FIRST_PATIENCE_S = 10.0  # after which a machine asks anew
 _ASKS = ".asks"
 _QUICK_S = 0.5  # a slower round is repeated, since a cache of a second may have expired by itself
 _MOST_ROUNDS = 5
@@ -47,6 +48,13 @@ class Miss(NamedTuple):
 
 def ask(shared: Path) -> Miss | None:
     """The machine's part. Blocks. Raises `TimeoutError` if no controller answers."""
+    try:
+        return _ask_once(shared, min(_FIRST_PATIENCE_S, PATIENCE_S))
+    except TimeoutError:  # a leader that has taken the trial up may have died, and its successor knows nothing of it
+        return _ask_once(shared, PATIENCE_S)
+
+
+def _ask_once(shared: Path, patience_s: float) -> Miss | None:
     folder, lookups = shared / TRIALS / secrets.token_hex(8), Lookups(shared)
 
     def prepare() -> None:
@@ -56,7 +64,7 @@ def ask(shared: Path) -> Miss | None:
     lookups.patiently(prepare)
     (request := folder.with_suffix(_ASKS)).touch()
     try:
-        party = _Party(folder, Side.MACHINE, Side.CONTROLLER)
+        party = _Party(folder, Side.MACHINE, Side.CONTROLLER, patience_s)
         return party.look() or party.change()
     finally:
         request.unlink(missing_ok=True)
@@ -74,7 +82,7 @@ def take_requests(shared: Path) -> list[Path]:
 
 def answer(folder: Path) -> None:
     """The controller's part. Blocks."""
-    party = _Party(folder, Side.CONTROLLER, Side.MACHINE)
+    party = _Party(folder, Side.CONTROLLER, Side.MACHINE, PATIENCE_S)
     try:
         if not party.change():
             party.look()
@@ -83,9 +91,9 @@ def answer(folder: Path) -> None:
 
 
 class _Party:
-    def __init__(self, folder: Path, own: Side, other: Side) -> None:
+    def __init__(self, folder: Path, own: Side, other: Side, patience_s: float) -> None:
         self._folder, self._own, self._other = folder.resolve(), own, other
-        self._lookups = Lookups(self._folder)
+        self._lookups, self._patience_s = Lookups(self._folder), patience_s
 
     def look(self) -> Miss | None:
         for number in range(_MOST_ROUNDS):
@@ -132,7 +140,7 @@ class _Party:
 
     def _hear(self, *beginnings: str, meanwhile: Callable[[], object] = bool) -> str:
         """The first of the other side's words that begins with one of these."""
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + self._patience_s
         while time.monotonic() < deadline:
             for side, _, word in (name.partition(".") for name in os.listdir(self._folder / "said")):
                 if side == self._other and word.startswith(beginnings):
