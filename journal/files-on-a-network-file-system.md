@@ -10,7 +10,7 @@ mount of GlusterFS or MooseFS. Jobs then lost output, read old files and complet
 The journal's rule, that the first record wins, was sound, since the server decides it. The mistake was to believe a host's cache. Ebbtide also made that cache worse for the ranks:
 its links kept stale names working, its saves cached names that no rank had used, and its moves brought ranks to other caches.
 
-**Nothing here has run on NFS, EFS or Lustre,** since the test host's kernel has no client for them. What is said of NFS comes from nfs(5) and from Linux's `fs/nfs/dir.c`.
+The test host's kernel has no client for NFS, so the design went by nfs(5) and Linux's `fs/nfs/dir.c`. It has since had [one run on real NFS](#on-real-nfs). **Nothing has run on EFS or Lustre.**
 
 ## The decision
 
@@ -32,10 +32,10 @@ On a local disk none of this makes a system call, beyond a `statfs` when a tree 
 
 ## Contents are cached too
 
-We took it that a fresh time makes the kernel drop a file's pages, as on NFS. The trial showed otherwise on its first run. With `stat-prefetch` off, GlusterFS 10.3 keeps old pages for good after
+We took it that a fresh time makes the kernel drop a file's pages. The trial showed otherwise on its first run. With `stat-prefetch` off, GlusterFS 10.3 keeps old pages for good after
 another host has overwritten a file at the same length, also under `mpiexec`. It is that very layer which tells the kernel. So the manual asks for `md-cache-timeout 0`, which keeps the layer and caches nothing.
 
-Jobs are right with either setting. Through FUSE the journal reads with `O_DIRECT`, and the tracer drops a file's pages before an open or a restore if its size or times are new.
+Jobs are right with either setting. Through FUSE, and [on NFS](bugs/nfs-keeps-old-pages-of-an-open-file.md), the journal reads with `O_DIRECT`, and the tracer drops a file's pages before an open or a restore if its size or times are new.
 Mapped pages cannot be dropped, so before a move each rank gives up those of its shared maps.
 
 ## The trial
@@ -60,7 +60,7 @@ A machine on the controller's own mount passes in any case. But then any other m
 | MooseFS: the default, or with the kernel's caches at 30 s | passes |
 | MooseFS: `mfsnegentrycacheto=30` | stops |
 
-NFS's defaults should pass, and if they do not, jobs stop. Until that has been run, the manual and the EC2 template ask for `lookupcache=none,actimeo=0`, which makes every path slower.
+NFS's defaults pass. Until CI runs on NFS, the manual and the EC2 template still ask for `lookupcache=none,actimeo=0`, which makes every path slower.
 
 ## Making common names
 
@@ -85,6 +85,14 @@ The host was overloaded throughout: the load average on its 32 cores was about 2
 The column for `mpiexec` has two runs. At a load of 26, making a file on GlusterFS went from 19 to 23 ms to 24 to 30 ms.
 At first a `stat` took 2.8 to 4.0 ms, since every folder above the working directory was refreshed too. Only a change needs that folder's true name, so a read now takes any name that still leads there.
 A repeated `stat` still stops, where it used to pass the tracer. The pause for a checkpoint was not timed.
+
+## On real NFS
+
+A QEMU guest, in software emulation, booted Debian's Linux 6.1 with the host's files over 9p. It exported an ext4 disk to itself, and mounted that once for each host with `nosharecache` and otherwise the defaults.
+Delegations were off, since all mounts are one client to the server. The emulated processor needs XSAVE, as `-cpu SandyBridge` has.
+
+With versions 3 and 4.2 alike, a plain look missed 80 of 80 replaced, removed, made and lengthened files, and a look after `refresh` missed none. The trial passed 12 times of 12, half of them against the server's own disk.
+The run found that [NFS keeps old pages too](bugs/nfs-keeps-old-pages-of-an-open-file.md), and that [no MPICH job could be saved on that kernel](bugs/mpich-jobs-are-unsavable-under-yama.md).
 
 ## What is left
 

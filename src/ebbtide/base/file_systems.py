@@ -18,6 +18,15 @@ def is_fuse(path: str) -> bool:
     return _type_of(path) == _FUSE
 
 
+def keeps_old_pages(path: str) -> bool:
+    """Whether a host may go on reading its cached pages of a file, though it has seen that the file has changed.
+
+    NFS does while any process of that host has the file open for writing, whatever the mount's options. FUSE leaves it
+    to the client program, and GlusterFS's keeps them for good once `stat-prefetch` is off.
+    """
+    return _type_of(path) in (_NFS, _FUSE)
+
+
 def holds_fuse_file(link: str) -> bool:
     """The same of a file that is open, by its link in /proc."""
     return linux.file_system_type(link) == _FUSE

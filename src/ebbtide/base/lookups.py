@@ -43,6 +43,7 @@ class Lookups:
         self._below = os.path.join(top, "")
         self.is_remote = not file_systems.is_local(self._below)
         self.is_fuse = self.is_remote and file_systems.is_fuse(self._below)
+        self.keeps_old_pages = self.is_remote and file_systems.keeps_old_pages(self._below)
         self._versions: dict[int, tuple[int, int, int]] = {}  # by inode, for `refresh_contents`
 
     def covers(self, path: StrPath) -> bool:
@@ -82,12 +83,8 @@ class Lookups:
                 linux.renew_attributes(handle)
 
     def refresh_contents(self, path: StrPath) -> None:
-        """Drops the cached pages of a file that may have changed, but for mapped ones. Its name has been refreshed.
-
-        NFS does that itself when it sees a new time. FUSE leaves it to the client program, and GlusterFS's keeps a
-        file's old pages for good once `stat-prefetch` is off.
-        """
-        if self.is_fuse and self.covers(path):
+        """Drops the cached pages of a file that may have changed, but for mapped ones. Its name has been refreshed."""
+        if self.keeps_old_pages and self.covers(path):
             with suppress(OSError), pinned(os.fspath(path)) as handle:
                 version = (status := os.stat(handle)).st_size, status.st_mtime_ns, status.st_ctime_ns
                 if stat.S_ISREG(status.st_mode) and self._versions.get(status.st_ino) != version:
@@ -98,11 +95,14 @@ class Lookups:
                     self._versions[status.st_ino] = version
 
     def read_range(self, handle: str, offset: int, size: int) -> bytes:
-        """Bytes as the server has them, even where a process of this host maps older ones."""
-        if not self.is_fuse or not os.access(handle, os.R_OK):
+        """Bytes as the server has them, even where a process of this host maps older ones.
+
+        It caches none. NFS widens a write to its whole page if that is cached, which would undo other hosts' writes.
+        """
+        if not self.keeps_old_pages or not os.access(handle, os.R_OK):
             return closed_files.read_range(handle, offset, size)
         with open(handle, "rb", buffering=0) as file:
-            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # set after the open, it needs no alignment on FUSE
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_DIRECT)  # set after the open, it needs no alignment on either
             data = b""
             while len(data) < size and (more := os.pread(file.fileno(), size - len(data), offset + len(data))):
                 data += more

@@ -51,7 +51,7 @@ class RemoteNames:
             lookups.refresh_contents(path)
 
     def may_keep_old_pages(self, path: str) -> bool:
-        return bool((lookups := self._lookups_for(path)) and lookups.is_fuse)
+        return bool((lookups := self._lookups_for(path)) and lookups.keeps_old_pages)
 
     def is_stale(self, path: str, inode_number: int) -> bool:
         """Whether a held file's name in /proc no longer leads to it, as far as this host has looked."""
