@@ -37,7 +37,7 @@ Syncs take turns by `flock` on the file itself, and write with `O_APPEND`, since
 - **A kill or a power cut.** A range is on the disk in the ledger before it is written. A cut first reorders the file's end from a copy, and then truncates it. Any job's sync can repeat either step.
 - **No notes.** If one version begins with the other, the shorter counts as delivered. Anything else is a clash.
 
-A sync cannot tell its own bytes from identical ones that a script appends at the very place, after a kill between a step and its record. Nor can it exclude a `>>` in the microseconds between a rollback's last look and its truncation.
+A sync takes no lock that its own caller holds, as in `flock table ebbtide run`. [Two windows with a script's own `>>` remain open](bugs/ledger-misses-other-writers.md).
 
 ## What the drawn test found
 

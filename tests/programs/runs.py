@@ -24,11 +24,15 @@ _numbers = count(1)
 
 
 class Run(SavedData):
-    """A job of one rank, submitted from `case` just now. `also` is a folder outside it that is shipped too."""
+    """A job submitted from `case` just now. `also` is a folder outside it that is shipped too.
 
-    def __init__(self, case, after=None, also=None, starts_notes=True):
+    Several ranks have a directory each.
+    """
+
+    def __init__(self, case, after=None, also=None, starts_notes=True, ranks=1):
         number = next(_numbers)
         self.case, self.id, self.state, self.fetched = case, f"j{number}", "running", 0
+        self._ranks = ranks
         self._top = case.parent.with_name(f"{case.parent.name}.{self.id}")
         for folder in filter(None, (case, also)):
             (copy := self._top / "code" / folder.relative_to("/")).mkdir(parents=True)
@@ -48,7 +52,7 @@ class Run(SavedData):
         if after:
             site["first_files"] = copy_files(after.job.store.blobs, after.job.ref, "job")
             shutil.copytree(after._top / (copied := "store/jobs/job/origin"), self._top / copied)
-        self.job = Job(self._top, ranks=1, **site)
+        self.job = Job(self._top, "private" if self._ranks > 1 else "shared", self._ranks, **site)
         return self
 
     @property

@@ -87,3 +87,11 @@ def test_a_fetch_brings_the_outside_files_that_an_older_release_had_removed(clie
     monkeypatch.setattr(SavedData, "_stored_files", lambda _: stored)
     client.save_files(job, tmp_path / "got")
     assert texts(tmp_path / "got") == {"copy": "only\n", "_removed/data/a": "only\n"}
+
+
+def test_runs_append_to_a_table_that_has_a_name_outside_the_folder(client, tmp_path):
+    write(case := tmp_path / "case", {"table": "head\n"})
+    os.link(case / "table", other := tmp_path / "other")
+    for job in [run(client, case, f"echo {row} >> table") for row in "ab"]:
+        assert not client.sync(job, case).failures
+    assert other.samefile(case / "table") and other.read_text() == "head\na\nb\n"

@@ -2,6 +2,7 @@
 
 import os
 import stat
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from ebbtide.client.sync.contents import Read, status
 from ebbtide.client.sync.folder import Folder
 from ebbtide.client.sync.listing import shown
 from ebbtide.client.sync.notes import Look, look_of, version_of
+from ebbtide.store.histories import Growth
 from ebbtide.store.trees import Entry
 
 LINKED = b"/"  # before the name of one of `Listing.linked`, in the notes
@@ -26,6 +28,20 @@ class HardLinks:
 
     def offer(self, entry: Entry, path: Path) -> None:
         self._twins.setdefault((entry.inode, look_of(entry)), path)
+
+    def leave_appends(self) -> None:
+        """An append goes into the user's very file, so its names which were not shipped follow by themselves."""
+        listing = self._folder.listing
+        names = Counter(entry.inode for entry in listing.entries.values()) if listing.linked else Counter()
+        for name, linked in list(listing.linked.items()):
+            entry = listing.entries.get(name)
+            if not entry or entry.inode != linked.inode or names[entry.inode] > 1 or name in listing.put:
+                continue
+            history = entry.known_history
+            has_grown = history.is_shipped_file and history.growth == Growth.APPENDED and entry.size > history.start
+            if has_grown and not self._folder.notes[LINKED + name].version:  # or `change_linked` has work to undo
+                del listing.linked[name]
+                listing.appended.add(name)
 
     def find(self, name: bytes, entry: Entry) -> None:
         """For a name that is not due, of a file that has another which is."""

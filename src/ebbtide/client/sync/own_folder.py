@@ -6,6 +6,7 @@ lie in the user's home that a folder cannot take, that 0.6.0 has left there, or 
 
 import fcntl
 import os
+import shutil
 import stat
 import struct
 import tempfile
@@ -18,7 +19,7 @@ from xxhash import xxh3_64_hexdigest
 
 from ebbtide.client.state import job_key, remove_expired, state_file
 from ebbtide.client.sync import disk
-from ebbtide.client.sync.notes import Identity, Notes, first_heading, opened_notes
+from ebbtide.client.sync.notes import Identity, Notes, first_heading, opened_notes, read_notes
 from ebbtide.protocol import api
 from ebbtide.snapshot.stand_in import NOTES_FOLDER
 
@@ -123,6 +124,14 @@ def retire_notes(job: api.JobStatus, root: Path, file: Path, notes: Notes) -> No
         if _is_mine(folder := root / NOTES_FOLDER) and set(os.listdir(folder)) <= {_FOR_GIT}:
             (folder / _FOR_GIT).unlink(missing_ok=True)
             folder.rmdir()
+
+
+def remove_spent_notes(root: Path) -> None:
+    """For a folder that a job has removed. Its notes go if they are all that is left, and are of completed jobs."""
+    if os.listdir(root) != [NOTES_FOLDER] or not _is_mine(folder := root / NOTES_FOLDER):
+        return
+    if all(notes and notes.heading.is_final for notes in map(read_notes, folder.glob("*.notes"))):
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 def _is_mine(folder: Path) -> bool:

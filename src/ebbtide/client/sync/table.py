@@ -8,6 +8,7 @@ import errno
 import fcntl
 import os
 import shutil
+import struct
 import time
 import zlib
 from collections.abc import Iterable, Iterator
@@ -16,6 +17,7 @@ from functools import partial
 from pathlib import Path
 
 import msgspec
+import psutil
 from msgspec import Struct
 
 from ebbtide.base.userfiles import deferring_signals
@@ -24,6 +26,7 @@ from ebbtide.client.sync import disk
 from ebbtide.store.trees import PIECE_BYTES
 
 _NO_LOCKS = (errno.ENOLCK, errno.ENOSYS, errno.EOPNOTSUPP)
+_WHOLE_FILE = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)  # a `struct flock`
 _MOST_LINES = 16  # of a ledger, whose last whole line counts
 
 
@@ -103,6 +106,16 @@ class Table:
     def is_intact(self, one: Range) -> bool:
         return one.end <= self.size and self.range_at(None, one.at, one.length).checksum == one.checksum
 
+    def has_unowned(self, data: bytes, start: int) -> bool:
+        """Whether these bytes lie anywhere from `start` on, outside the ranges that are intact."""
+        owned = sorted((one.at, one.end) for one in self.ledger.ranges if self.is_intact(one))
+        for gap_end, next_start in *owned, (self.size, self.size):
+            for at in range(start, gap_end, PIECE_BYTES):
+                if data in self.read(at, min(PIECE_BYTES + len(data), gap_end - at)):
+                    return True
+            start = max(start, next_start)
+        return False
+
     def set_ranges(self, ranges: Iterable[Range]) -> None:
         self.ledger.ranges = [one for one in ranges if one.length]
         self._record()
@@ -112,8 +125,7 @@ class Table:
         ranges, rest = self.ledger.ranges, memoryview(data)
         self.set_ranges([*ranges, Range(owner, self.size, len(data), zlib.crc32(data), is_pending=True)])
         with deferring_signals():
-            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
-            try:
+            with self._appending():
                 while rest:
                     count = os.write(self.descriptor, rest)
                     at, last = os.lseek(self.descriptor, 0, os.SEEK_CUR) - count, ranges[-1] if ranges else None
@@ -121,8 +133,6 @@ class Table:
                         ranges.append(last := Range(owner, at, 0, 0))
                     last.length, last.checksum = last.length + count, zlib.crc32(rest[:count], last.checksum)
                     rest = rest[count:]
-            finally:
-                fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)
             os.fdatasync(self.descriptor)
             self.ledger.ranges = ranges
             self._record(must_flush=False)  # the pending range says the same
@@ -145,14 +155,29 @@ class Table:
             while cuts := sorted((one for one in self.ledger.ranges if not one.owner), key=lambda one: one.at):
                 is_intact = self.is_intact(last := cuts[-1])  # or it has been cut off already
                 if is_intact and last.end < self.size:
-                    self._move_to_end(last)
-                    continue
+                    self._move_to_end(last)  # only once, since a busy script would always be ahead
+                    is_intact = self.is_intact(last)
                 if is_intact:
                     self.ledger.note_cut(last.at)
                     self._record()
-                    os.ftruncate(self.descriptor, last.at)
+                    self._cut_off(last)
                 os.fdatasync(self.descriptor)
                 self.set_ranges(one for one in self.ledger.ranges if one is not last)
+
+    def _cut_off(self, cut: Range) -> None:
+        """Spares what a script has appended since the cut was moved to the end."""
+        with self._appending(), open(self.descriptor, "ab", closefd=False) as file:
+            late = self.read(cut.end, self.size - cut.end)
+            os.ftruncate(self.descriptor, cut.at)
+            file.write(late)
+
+    @contextmanager
+    def _appending(self) -> Iterator[None]:
+        fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
+        try:
+            yield
+        finally:
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, 0)
 
     def _move_to_end(self, cut: Range) -> None:
         size = self.size
@@ -214,6 +239,24 @@ def _lock(descriptor: int) -> None:
     """Where a file system has no locks, syncs of one folder still take turns, by `taking_turns`."""
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        if not _is_locked_by_a_caller(descriptor):
+            raise
+        fcntl.fcntl(descriptor, fcntl.F_OFD_SETLK, _WHOLE_FILE)  # against other syncs under that same lock
     except OSError as error:
         if error.errno not in _NO_LOCKS:
             raise
+
+
+def _is_locked_by_a_caller(descriptor: int) -> bool:
+    """As in `flock table ebbtide run`, whose lock is held for this very command, and outlasts it."""
+    table = os.fstat(descriptor)
+    for pid in os.getpid(), *(parent.pid for parent in psutil.Process().parents()):
+        with suppress(OSError):
+            for number in os.listdir(f"/proc/{pid}/fd"):
+                with suppress(OSError):
+                    is_another_threads = pid == os.getpid() and not os.get_inheritable(int(number))
+                    has_lock = not is_another_threads and "FLOCK" in Path(f"/proc/{pid}/fdinfo/{number}").read_text()
+                    if has_lock and os.path.samestat(table, os.stat(f"/proc/{pid}/fd/{number}")):
+                        return True
+    return False
