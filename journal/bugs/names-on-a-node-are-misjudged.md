@@ -1,6 +1,6 @@
 # The guard for names in `TMPDIR` and `/dev/shm` misses some needs, and stops a right program
 
-Status: fixed
+Status: open
 
 **Found by** an independent tester (a model), from [the guard's design](../node-local-names.md). Each row has been reproduced.
 
@@ -25,4 +25,6 @@ Watching a Python job's `TMPDIR` was tried, and mends the third row. But it stop
 
 **Cost.** A program that expects all its ranks on one host now misses the others' files there, as it does under `mpiexec` on several, where the guard stopped some by name.
 
-**Test.** `tests/directory/test_node_names.py`.
+**Left.** A user whose `mpiexec` runs on one host gets another answer here, with no warning.
+
+**Test.** `tests/directory/test_node_names.py`, and the expected failure of a lock in `tests/known_issues/test_like_one_host.py`.

@@ -1,6 +1,6 @@
 # A fixed name in `TMPDIR` or `/dev/shm` means another file in each rank
 
-Status: closed; what is left is no bug
+Status: open
 
 **Found by** a model that compared programs with `mpiexec`. Three ranks appended to one name in `/dev/shm`, and rank 0 read back only its own part.
 
@@ -25,7 +25,10 @@ And they find what the caller's own call of the constructor did to files and the
 
 **Test.** `tests/directory/test_node_names.py`. It also compares a lock, a mailbox and a missed name in `TMPDIR` with `mpiexec`, whose ranks get mounts of their own, through moves and rollbacks.
 
-**Why the rest is no bug.** `mpiexec` differs from itself in the same way. Two ranks wrote their numbers to one name in `/dev/shm`, one after the other, and rank 0 read it back.
+**Why the rest was once closed.** `mpiexec` differs from itself in the same way. Two ranks wrote their numbers to one name in `/dev/shm`, one after the other, and rank 0 read it back.
 MPICH 5.0.2 gave 1 on one host, and 0 on two, for which a mock `ssh` mounted a `/dev/shm` each. `ebbtide.run` gives the first answer, and a cluster always the second, whatever its moves.
 A cluster's ranks now have one folder, as those of `ebbtide.run` do, unless the job asks for `--folders each`. A constructor that `ebbtide.run` calls in the user's folder leaves its effects there, as any call would.
 `tests/launcher/test_shared_memory_names.py` pins both answers, and the [limits](../../docs/limits.md#as-under-mpiexec) state the rule.
+
+**Why it is open again.** `ebbtide.run` is for trying a job before a cluster runs it, and nothing says when the two will differ. No new fix was tried.
+The expected failure is in `tests/known_issues/test_like_one_host.py`. It shows the name in `/dev/shm`, and not the constructor.
