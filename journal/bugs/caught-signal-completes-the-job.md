@@ -1,6 +1,6 @@
 # A signal from outside that a solver caught completed its job early
 
-Status: open
+Status: closed; what is left is no bug
 
 **Found by** an independent tester (a model). A solver stopped in good order at SIGTERM, as many do. One rank got that signal from outside, as from a watcher of memory.
 The job was `completed` after 151 of 300 steps, nothing was said, and the job that waited for it ran. Without the handler it rolled back and did all 300.
@@ -40,4 +40,6 @@ Once the worker has sent a rank in a namespace SIGXCPU for its limit, a stranger
 
 **Tests.** `tests/snapshot/test_own_kills.py`, and `test_a_solver_that_catches_a_signal_from_outside_does_not_complete_early` in `tests/programs/test_own_kills.py`.
 
-**Open again.** An independent tester (a model) noted that a sentence in the manual is no fix for the `--unsaved` file. We reproduced it by delaying the tracer, with a reader that stores into a map of the file. `PTRACE_O_TRACEEXIT` is still to be tried. The expected failure is in `tests/known_issues/test_other_answers.py`.
+**Opened again, and closed.** An independent tester (a model) noted that a sentence in the manual is no fix for the `--unsaved` file. We reproduced it by delaying the tracer, with a reader that stores into a map of the file.
+Two engineers (models) then ran it under MPICH 5.0.2, and killed the writer from outside. `wc -l` wrote its count of half the input, with status 0. Our own reader left `half` in the file, with status 0, three times in three.
+So the file holds what it would hold under `mpiexec`. That the rollback then leaves it alone is what `--unsaved` asks for.

@@ -1,6 +1,6 @@
 # Two lost objects can spoil both kept checkpoints
 
-Status: open
+Status: closed; what is left is no bug
 
 **Found by** a reviewer (a model), in [the design of images](../storing-images.md#what-it-gives-up). We reproduced it by deleting a chunk of unchanged pages and its parity. Each checkpoint then raises `DamagedError`.
 
@@ -18,4 +18,5 @@ We deleted every single object and every pair of two checkpoints. Each single lo
 
 **Test.** `tests/store/test_images.py::test_one_lost_object_spoils_no_kept_checkpoint_and_two_never_give_wrong_bytes`.
 
-**Open again.** An independent tester (a model) noted that all saved work is then lost, and we reproduced it. It takes one fault more than the manual promises to survive. No fix was tried. The expected failure is in `tests/known_issues/test_lost_work.py`.
+**Opened again, and closed.** An independent tester (a model) noted that all saved work is then lost, and we reproduced it. Two engineers (models) then each checked it against the promise, which is of any one lost object.
+This takes two, the manual says what follows, and the test above covers every single loss and every pair.

@@ -1,44 +1,18 @@
 """Saved work and printed lines that are lost, though the loss is named."""
 
-import itertools
-
 import pytest
 
 from ebbtide import JobError
 from ebbtide.snapshot.errors import Unsavable
-from ebbtide.store.redundancy import DamagedError
 from tests.control.test_logs import LINES, printed, send
 from tests.control.world import World
 from tests.known_issues.shown import Shown, expect
 from tests.snapshot.rig import Run
-from tests.store.test_images import Saves, noise, rank_of
 from tests.upgrade.test_stored_blocks import SOUND, second_half, stored
 
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
-
-
-@known("an unchanged page is stored once, for both checkpoints")
-def test_two_lost_objects_leave_one_of_the_kept_checkpoints(tmp_path):
-    saves, pages = Saves(tmp_path), noise(1, 20)
-    for number in range(2):
-        pages[0] = number
-        saves.save({0: rank_of(pages)})
-
-    def is_whole(checkpoint):
-        try:
-            saves.image(0, checkpoint).read()
-        except DamagedError:
-            return False
-        return True
-
-    objects = {key: bytes(saves.blobs.get(key)) for key in saves.blobs.keys("jobs/job/")}
-    for lost in itertools.combinations(objects, 2):
-        saves.blobs.delete(lost)
-        expect(is_whole(0) or is_whole(1), f"both need one of {lost}")
-        for key in lost:
-            saves.blobs.put(key, [objects[key]])
 
 
 @known("neither store has room for them")

@@ -1,21 +1,9 @@
 """Jobs that give another answer than they should, or lose work, with no error."""
 
-import os
-import signal
-import sys
-import zlib
-from contextlib import suppress
-from pathlib import Path
-
 import pytest
 
 from ebbtide.client.submission import JobConfig
-from ebbtide.directory.errors import DirectoryError
-from ebbtide.snapshot.file_events import Remove
-from ebbtide.snapshot.own_kills import OwnKills
-from tests.conftest import eventually
 from tests.corpus.writing import build
-from tests.directory.rig import Job
 from tests.known_issues.shown import Shown, expect
 from tests.programs.test_run import PATIENCE_S
 from tests.rank.test_run import run_script
@@ -23,7 +11,7 @@ from tests.snapshot.rig import Run
 from tests.snapshot.test_moves import expect_no_difference
 
 PYTHON_JOB = """
-import gzip, time, numpy, ebbtide
+import time, numpy, ebbtide
 class Job(ebbtide.Job):
     blocks = 1
     def __init__(self, last=0): self.last = last
@@ -32,19 +20,6 @@ class Job(ebbtide.Job):
         {}
         return block.iteration >= self.last
     def result(self, block, state): return getattr(numpy, "tally", 0)
-"""
-
-PIPELINE = """
-import mmap, os, signal, sys
-signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
-with open(sys.argv[1], "r+b") as file: result = mmap.mmap(file.fileno(), 0)
-source, sink = os.pipe()
-if not os.fork():
-    os.write(sink, b"half"), os.read(os.pipe()[0], 1)
-os.close(sink)
-half = os.read(source, 9)
-print("ready", flush=True)
-result[:4] = half + os.read(source, 9)
 """
 
 
@@ -71,39 +46,6 @@ def python_job(folder, step):
 
 def script_in(folder, script):
     return JobConfig(command=["sh", "-c", script], ranks=1, directory=str(folder))
-
-
-@known("the worker does not know in which folder the racing call has landed")
-def test_a_cleaner_is_noticed_though_a_call_on_a_namesake_has_raced_with_a_rename(tmp_path):
-    job = Job(tmp_path, shipped={"running/table": b"old", "table": b"old"})
-    removed = job.ranks[1].files.before(Remove(f"{job.ranks[1].cwd}/running/table"))
-    job.ranks[0].rename("running", "done")
-    os.unlink(f"{job.ranks[0].cwd}/done/table")
-    removed(0)
-    os.unlink(f"{job.ranks[0].cwd}/table")
-    with suppress(DirectoryError):
-        job.save()
-        raise Shown("the job is saved without its table")
-
-
-@known("the tracer hears of a SIGKILL only after the victim's pipes are closed")
-async def test_the_rest_of_a_killed_pipeline_writes_nothing_of_half_its_input(tmp_path, monkeypatch):
-    (result := tmp_path / "result").write_bytes(b"none")
-    kill_the_rest = OwnKills._on_outside_kill
-
-    def as_on_a_busy_host(*given):
-        with suppress(AssertionError):
-            eventually(lambda: result.read_bytes() != b"none", 100)
-        kill_the_rest(*given)
-
-    monkeypatch.setattr(OwnKills, "_on_outside_kill", as_on_a_busy_host)
-    async with Run(sys.executable, "-Ic", PIPELINE, result) as run:
-        await run.until_printed()
-        reader = Path(f"/proc/{run.rank.pid}/task/{run.rank.pid}")
-        eventually(lambda: (reader / "syscall").read_text().startswith("0 "), PATIENCE_S)  # read
-        os.kill(int((reader / "children").read_text()), signal.SIGKILL)
-        await run.rank.ended
-    expect(result.read_bytes() == b"none", "the result is made of half the input")
 
 
 @known("nothing fences a path that is not saved")
@@ -165,18 +107,6 @@ def test_from_names_what_the_other_job_has_kept_in_a_package(client, case):
     first = client.wait(client.submit(job, workers=1).id, PATIENCE_S)
     second = client.wait(client.submit(job, {"last": 1}, workers=1, from_job=first.id).id, PATIENCE_S)
     expect(second.state == "failed" or client.result(second.id) == 2, "the tally has begun again")
-
-
-@known("a library's buffer is saved only as memory")
-def test_the_gzip_file_of_a_stopped_job_has_its_end(client, case, tmp_path):
-    step = "self.log = getattr(self, 'log', None) or gzip.open('log.gz', 'wb'); self.log.write(b'x'); time.sleep(0.05)"
-    job = client.submit(python_job(case, step), {"last": 10**6}, workers=1).id
-    eventually(lambda: client.job(job).iteration, PATIENCE_S)
-    client.cancel(job)
-    client.wait(job, PATIENCE_S)
-    client.save_files(job, tmp_path / "out")
-    (reader := zlib.decompressobj(31)).decompress((tmp_path / "out" / "log.gz").read_bytes())
-    expect(reader.eof, "the file is cut short")
 
 
 @known("a repository has no placeholder")
