@@ -10,6 +10,7 @@ Status: open
 That needs no `fallocate`, which NFS 3 lacks. Files come in the order in which they were last written or got their names, and after an error no later one comes, except in a fetch.
 
 **What remains.** The kernel's times advance by ticks of up to 10 ms. Within one tick the smaller file comes last, which is wrong for a marker that is larger than its result. And a file that waits for the job's stop, since somebody else has changed it too, holds back no other: two runs that each write one file early would otherwise see nothing more until then.
+Folders come before all files. So one that a job publishes by a rename appears empty and is then filled: another tester's watcher saw 1 file of 200. 0.6.0's order was by name, with a folder before its files too.
 
 **Cost.** A shipped file that the job overwrites is copied to `.ebbtide-kept`, where it used to be moved. See [syncing](../syncing.md#the-folder-keeps-its-notes-and-both-are-on-the-disk).
 

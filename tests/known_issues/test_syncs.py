@@ -3,14 +3,16 @@
 import os
 import subprocess
 import sys
+from unittest.mock import patch
 
 import pytest
 
 from ebbtide.cli import writer
+from ebbtide.client.sync.writing import Writing
 from tests.cli.test_writer import COMMAND, DYING, LINES
 from tests.job.test_shipping import write
 from tests.known_issues.shown import Shown, expect
-from tests.programs.runs import Run
+from tests.programs.runs import Crash, Run
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/returned-file-is-torn-or-early.md")
@@ -31,6 +33,16 @@ def test_a_repository_that_a_job_inherits_does_not_replace_the_users(tmp_path):
     write(case, {".git/HEAD": "the user's"})  # as for any repository, the bundle does not have it
     second.start(first).complete()
     expect((case / ".git/HEAD").read_text() == "the user's", "the user's branch has been replaced")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/returned-file-is-torn-or-early.md")
+def test_a_folder_that_the_job_has_filled_and_then_renamed_appears_whole(tmp_path):
+    write(case := tmp_path.resolve() / "user/case", {"mesh": ""})
+    (run := Run(case)).rank.mkdir("draft"), run.rank.write("draft/result", b"1"), run.rank.rename("draft", "out")
+    run.save()
+    with patch.object(Writing, "run", side_effect=Crash), pytest.raises(Crash):
+        run.bring("save")
+    expect(not (case / "out").exists(), "the folder has come before its file")
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/delivered-files-are-not-on-the-disk.md")
