@@ -132,6 +132,18 @@ def test_a_rank_may_write_to_a_file_that_it_has_made_and_removed(job):
     assert job.fetch() == {}
 
 
+def test_the_name_that_nfs_gives_a_removed_open_file_is_not_saved(job):
+    """The test makes and removes that name, as the kernel would."""
+    (hidden := Path(job.ranks[1].cwd, f".nfs{1:024x}")).write_bytes(b"old")
+    job.ranks[1].overwrite(hidden.name, b"new")
+    job.save()
+    assert job.fetch() == {}
+    hidden.unlink()
+    job.ranks[1].write(made := f".nfs{2:024x}", b"its own")
+    job.save()
+    assert job.fetch() == {made: b"its own"}
+
+
 def test_no_two_hosts_append_to_one_log_of_the_journal(job):
     for calls in job.ranks.values():
         calls.files.before(Create(f"{calls.cwd}/common", folder=True))(-1)

@@ -8,6 +8,7 @@ local disk all of this does nothing. See journal/files-on-a-network-file-system.
 import errno
 import fcntl
 import os
+import re
 import stat
 import time
 from collections.abc import Callable, Iterator
@@ -21,6 +22,7 @@ _T = TypeVar("_T")
 StrPath = str | os.PathLike[str]
 
 GONE = (errno.ENOENT, errno.ESTALE)  # the second is a file server's answer about a file that another host has removed
+RENAMED_BY_NFS = re.compile(r"/\.nfs[0-9a-f]{24}$")  # a deleted file that is still open
 _HALF_MADE = (*GONE, errno.EEXIST, errno.ENODATA)
 _MOST_VERSIONS = 10_000
 _RETRY_PAUSES_S = (0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0)
