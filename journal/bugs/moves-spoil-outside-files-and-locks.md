@@ -15,4 +15,4 @@ Status: open
 **Left.** An image that 0.6.0 or earlier stored has none of those bytes. Its first restore still makes a missing file anew if the rank only writes to it, and still takes its locks again.
 Refusing the host would strand every suspended job whose log went with its machine, and nothing in such an image tells a log from a table.
 
-**Test.** `tests/snapshot/test_outside_files.py`, the case `outside_lock` of `tests/snapshot/states.c`, and the expected failure in `tests/known_issues/test_files.py`.
+**Test.** `tests/snapshot/test_outside_files.py`, the rollback past a removal on a cluster in `tests/programs/test_unsaved_paths.py`, the case `outside_lock` of `tests/snapshot/states.c`, and the expected failure in `tests/known_issues/test_files.py`.

@@ -1,11 +1,35 @@
 """An unsaved path is the machine's by whatever path the job names it, so that jobs can share a lock there."""
 
+import sys
 import tempfile
 
 import pytest
 
 from ebbtide.client.submission import ConfigError, JobConfig, prepare
-from tests.programs.test_run import PATIENCE_S
+from ebbtide.cloud.simulated.messages import KillMachine
+from tests.campaign.injector import Injector
+from tests.conftest import eventually
+from tests.programs.test_run import PATIENCE_S, until_printed
+
+# No save is made while an outside lock is held, so a rollback is sure to go back to before the removal.
+REMOVES_ITS_SCRATCH_FILE = """
+import fcntl, os, sys, time
+os.chdir(sys.argv[1])
+def work_until(order):
+    while not os.path.exists(order):
+        print("step", flush=True), time.sleep(0.05)
+scratch = os.open("scratch", os.O_RDWR | os.O_CREAT)
+os.write(scratch, b"cells")
+work_until("remove")
+fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX)
+os.unlink("scratch")
+held = os.pread(scratch, 99, 0)
+os.close(scratch)
+with open("removals", "ab") as removals:
+    removals.write(held + b"\\n")
+work_until("end")
+lock.close()
+"""
 
 
 @pytest.fixture
@@ -49,3 +73,27 @@ def test_a_file_that_the_user_has_staged_in_shared_memory_is_not_missed_in_silen
         assert client.wait(job, PATIENCE_S).state == "completed"
         (failure,) = client.sync(job, case).failures
     assert "looked in vain" in failure and staged.name in failure
+
+
+def test_a_job_outlasts_a_lost_machine_though_it_has_removed_a_file_that_it_held_at_its_save(start_cluster, case):
+    cluster, unsaved = start_cluster(speed=10), case.parent / "unsaved"
+    unsaved.mkdir()
+    (removals := unsaved / "removals").touch()
+    command = [sys.executable, "-c", REMOVES_ITS_SCRATCH_FILE, str(unsaved)]
+    with cluster.client() as client:
+        job = client.submit_config(JobConfig(command=command, ranks=1, directory=str(case), unsaved=[str(unsaved)])).id
+        until_printed(client, job, "step")
+        opened_by = client.job(job).iteration + 1
+        eventually(lambda: (client.job(job).saved or 0) > opened_by, PATIENCE_S)
+        (unsaved / "remove").touch()
+        eventually(removals.read_text, PATIENCE_S)
+        assert not (unsaved / "scratch").exists()
+        (machine,) = {seat.machine for seat in client.seats(job) if seat.role == "worker"}
+        rollbacks = client.job(job).rollbacks
+        assert Injector(cluster, None).strike(KillMachine(machine))
+        eventually(lambda: client.job(job).rollbacks > rollbacks, PATIENCE_S)
+        (unsaved / "end").touch()
+        status = client.wait(job, PATIENCE_S)
+        assert status.state == "completed", status.error
+    read_at_removals = removals.read_text().splitlines()
+    assert len(read_at_removals) > 1 and set(read_at_removals) == {"cells"} and not (unsaved / "scratch").exists()
