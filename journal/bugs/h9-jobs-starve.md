@@ -46,5 +46,6 @@ allowed a boot more than the old test's 10 s, since no machine was kept for the 
 
 **Tests.** `tests/scheduler/test_quota.py`, `tests/control/test_pool_limits.py`, and for the open parts `tests/known_issues/test_pool.py`.
 
-**Also open, with no test.** At the quota a job that shares cores can be squeezed to three quarters of its room, or to a hundredth of a machine in idle time, since [it has no claim](claim-is-not-kept-whole.md).
+**Also open.** At the quota a job that shares cores can be squeezed to three quarters of its room, or to a hundredth of a machine in idle time, since [it has no claim](claim-is-not-kept-whole.md).
 With `admit_by_load`, [a second job can wait for minutes](../a-second-new-user.md). And in one simulation of 116 jobs with no shortage, an independent tester (a model) saw 20 start over 105 s after their submission; the cause was not traced.
+The squeeze, and a second job as large as the host, are expected to fail in `tests/known_issues/test_pool.py`. The share in idle time needs a measurement, and the late starts a long simulation, so they have no test.

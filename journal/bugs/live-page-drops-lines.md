@@ -9,6 +9,6 @@ The line after a mark also begins in its middle.
 
 **Proposed fix.** Keep an empty record for each stream, and let the page fill its gaps from the saved log.
 
-Smaller faults of the page have no test. A reader is told to `resume`, the queue's card stops at ten rows without saying so, rounding gives "1.10 times, over the limit of 1.10", and colour codes show as text.
+The page has smaller faults too. A reader is told to `resume`, the queue's card stops at ten rows without saying so, rounding gives "1.10 times, over the limit of 1.10", and colour codes show as text.
 
-**Test.** Expected to fail, in `tests/known_issues/test_live_page.py`.
+**Test.** Expected to fail, in `tests/known_issues/test_live_page.py`: the missing mark, and the rounding. The other small faults have no test, since each needs a browser and a cluster.

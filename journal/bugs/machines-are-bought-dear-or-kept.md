@@ -11,6 +11,6 @@ Status: open
 | A `too-large` job makes the pool buy an on-demand spare. | `markets.wish_of` calls any such wait pressing. | Only a job that the launch would serve counts. |
 | A type that only a launch template names gets 16 slots, whatever its cores. | `Ec2Spec._offer` has no name to read. | Require `slots_per_machine` then. |
 
-From reading only, and with no test: control groups are made where systemd has not delegated them, since `own_group` asks only `os.access`. Only a delegated group should be used.
+From reading, and shown only on a pretended tree of groups: control groups are made where systemd has not delegated them, since `own_group` asks only `os.access`. Only a delegated group should be used.
 
 **Test.** Expected to fail, in `tests/known_issues/test_offers.py`.

@@ -21,3 +21,4 @@ Status: partly fixed
 
 **Also open, with no test.** Even with a controller, [a hung loop of slow polls](../waiting-on-shared-cores.md) is never called a stall, and is billed until `--max-time`.
 With `--folders each` and no controller, [a replaced attempt's ranks keep their memory](replaced-attempt-keeps-its-ranks.md).
+The first turns on microseconds between polls, which a busy host changes. The second shows on a cluster only as something that does not happen, however long a test waits.

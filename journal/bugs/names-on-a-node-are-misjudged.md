@@ -27,4 +27,4 @@ Watching a Python job's `TMPDIR` was tried, and mends the third row. But it stop
 
 **Left.** A user whose `mpiexec` runs on one host gets another answer here, with no warning.
 
-**Test.** `tests/directory/test_node_names.py`, and the expected failure of a lock in `tests/known_issues/test_like_one_host.py`.
+**Test.** `tests/directory/test_node_names.py`, and the expected failures of a lock in `/dev/shm`, and in the directory with `--folders each`, in `tests/known_issues/test_like_one_host.py`.

@@ -10,6 +10,6 @@ Status: open
 | An agent that is suddenly starved for over 5 s costs its jobs a rollback. | [Its patience grows only with the waits that it has reported](../starved-agents.md). | None is known, but for noticing every real loss later. |
 | After three failed restores a job turns from its copy to its checkpoint, and then to the older one. | [The failures are blamed on the checkpoint](../failure-detection.md). | Go back only for damage, and otherwise stop by name. |
 
-Two more have no test. [On a busy store](../turns-at-the-store.md), saves can be 100 s apart, and slow links pass for a slow store. And [a wave can take a fast copy](../coded-copies.md), which once cost 319 s of work.
+Two more are admitted. [On a busy store](../turns-at-the-store.md), saves can be 100 s apart, and slow links pass for a slow store. And [a wave can take a fast copy](../coded-copies.md), which once cost 319 s of work.
 
-**Test.** Expected to fail, in `tests/known_issues/test_rollbacks.py`.
+**Test.** Expected to fail, in `tests/known_issues/test_rollbacks.py`: each row, the slow links and the wave. The gap between saves has no test of its own, since it costs work only if the copy is lost too.

@@ -20,7 +20,7 @@ namespaces, and would hide the shared memory that the caller has made for them.
 That was tried with shell commands, with the caller's segment bound into a private `/dev/shm`. The caller saw writes to it, but not a segment that was made inside, and removing the bound one failed with `EBUSY`.
 Both work under `ebbtide.run` today.
 
-Two more differences have no test of their own. The blocks of `ebbtide.run` share the caller's folder, as under `mpiexec`, so they race for a scratch file of one name, which private mode allows.
+There are two more differences. The blocks of `ebbtide.run` share the caller's folder, as under `mpiexec`, so they race for a scratch file of one name, which private mode allows.
 And they find what the caller's own call of the constructor did to files and the environment. Four of the 708 jobs of `python -m tests.corpus --site run` have such constructors: two fail aloud, and two give other answers.
 
 **Test.** `tests/directory/test_node_names.py`. It also compares a lock, a mailbox and a missed name in `TMPDIR` with `mpiexec`, whose ranks get mounts of their own, through moves and rollbacks.
@@ -31,4 +31,4 @@ A cluster's ranks now have one folder, as those of `ebbtide.run` do, unless the 
 `tests/launcher/test_shared_memory_names.py` pins both answers, and the [limits](../../docs/limits.md#as-under-mpiexec) state the rule.
 
 **Why it is open again.** `ebbtide.run` is for trying a job before a cluster runs it, and nothing says when the two will differ. No new fix was tried.
-The expected failure is in `tests/known_issues/test_like_one_host.py`. It shows the name in `/dev/shm`, and not the constructor.
+The expected failure is in `tests/known_issues/test_like_one_host.py`. It shows the name in `/dev/shm`, and a constructor that makes a file. The scratch file is a race, and has no test.

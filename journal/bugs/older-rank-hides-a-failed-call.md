@@ -9,4 +9,4 @@ Its image also does not say whether it has a shared map of an input, so `mprotec
 
 **What is left to try.** Give no leases to a rank with an older image, and stop its every `mprotect`. Both would slow it for the rest of its run. Neither was built.
 
-**Test.** The last of `tests/known_issues/test_like_one_host.py`, for `mprotect`. The short append has none.
+**Test.** The last of `tests/known_issues/test_like_one_host.py`, for `mprotect`. `tests/known_issues/test_older_appends.py` shows the short append with 0.6.0's library in a new rank, so a fix that goes by the image must give that test an older image too.

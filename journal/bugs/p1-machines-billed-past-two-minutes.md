@@ -52,3 +52,4 @@ While any EC2 zone is disrupted, the reaper cannot find a frozen machine, or one
 `tests/known_issues/test_machines.py`.
 
 **Also open, with no test.** [Several long faults at once](../leaks.md#what-still-fails-with-faults-added), with the leader cut off from the cloud, can keep a machine past two minutes.
+It has shown only in random simulations, and has not been reduced to a story.

@@ -11,7 +11,7 @@ Status: open
 | A repeated `--submission-id` is refused once its environment has gained a `__pycache__`. | An environment's digest covers caches and times. | Leave them out of the comparison, as for the job's folder. |
 | For a mistyped name, `Client.run` and `submit` raise `JobError` or `ConfigError`, and `save_files` can raise `OSError`. The manual promises `ClientError`. | Nothing translates them. | Translate them in `Client`. |
 
-Two more are admitted, and have no test. A rank that was suspended before an upgrade [cannot use `ebbtide.Client` or `ebbtide.run`](older-rank-imports-newer-modules.md), and a program
+Two more are admitted. A rank that was suspended before an upgrade [cannot use `ebbtide.Client` or `ebbtide.run`](older-rank-imports-newer-modules.md), and a program
 [whose threads read and write one descriptor at once](writes-at-once-are-lost.md) is stopped.
 
-**Test.** Expected to fail, in `tests/known_issues/test_refused_jobs.py`.
+**Test.** Expected to fail, in `tests/known_issues/test_refused_jobs.py`. The older rank is a process that only looks like one, and it tries only the client.

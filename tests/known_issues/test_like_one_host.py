@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+from msgspec import structs
 
 from ebbtide.snapshot.errors import Unfit
 from ebbtide.snapshot.host import this_host
@@ -17,6 +18,20 @@ from tests.snapshot.rig import Run, edited
 from tests.snapshot.test_outside_files import WRITERS, holding
 from tests.snapshot.test_starting import UNTIL_THE_GATE_OPENS
 
+MARKS_ITS_START = """
+import os, ebbtide
+class Marking(ebbtide.Job):
+    blocks = 1
+    def __init__(self):
+        self.start = "warm" if os.path.exists("begun") else "cold"
+        open("begun", "w").close()
+    def setup(self, block): return {}
+    def step(self, block, state): return True
+    def result(self, block, state): return self.start
+if __name__ == "__main__":
+    print(ebbtide.run(Marking).result, end="")
+"""
+
 
 def known(reason):
     return pytest.mark.xfail(strict=True, raises=Shown, reason=reason)
@@ -26,6 +41,21 @@ def known(reason):
 def test_one_rank_wins_a_lock_in_shared_memory(tmp_path):
     outcome, _ = run(program_spec(["sh", "-c", "! mkdir /dev/shm/lock || echo won"], 2, workers=1), tmp_path)
     expect(list(outcome.printed.values()).count(b"won\n") == 1, "both ranks have won")
+
+
+@known("each rank has a folder of its own, and nothing compares the names that they make")
+def test_one_rank_wins_a_lock_in_the_directory_though_each_has_its_own(tmp_path):
+    spec = program_spec(["sh", "-c", "! mkdir lock || echo won"], 2, workers=1)
+    outcome, _ = run(structs.replace(spec, folders="each"), tmp_path)
+    expect(list(outcome.printed.values()).count(b"won\n") == 1, "both ranks have won")
+
+
+@known("the caller's own call of the constructor runs in the blocks' folder")
+def test_run_and_a_cluster_agree_about_a_file_that_a_constructor_makes(tmp_path):
+    (tmp_path / "marking.py").write_text(MARKS_ITS_START)
+    assert run(python_spec("marking.py:Marking", 1), tmp_path)[0].result == "cold"
+    untraced = subprocess.check_output([sys.executable, "marking.py"], cwd=tmp_path, text=True)
+    expect(untraced == "cold", "the block has found the file of the caller's constructor")
 
 
 @known("untraced blocks share their host's /dev/shm")

@@ -4,6 +4,7 @@ from contextlib import suppress
 
 import pytest
 
+from ebbtide.base import control_groups
 from ebbtide.cloud.provider import NoneLeftError, choice_of
 from ebbtide.cloud.spec import Ec2Spec, Offer
 from tests.known_issues.shown import Shown, expect
@@ -123,3 +124,12 @@ def test_a_type_that_only_a_launch_template_names_is_not_given_a_guessed_size():
     with suppress(ValueError):
         spec = Ec2Spec(region="us-east-1", launch_template="machine", metadata_url="http://127.0.0.1:1")
         expect(all(offer.slots for offer in spec.offers), "it gets the usual 16 slots, whatever its cores")
+
+
+def test_no_control_group_is_made_in_a_login_session_that_systemd_has_not_delegated(tmp_path, monkeypatch):
+    (session := tmp_path / "user.slice/user-0.slice/session-1.scope").mkdir(parents=True)
+    (session / "cgroup.controllers").write_text("cpu memory pids")
+    (session / "cgroup.procs").touch()
+    monkeypatch.delenv(control_groups.OFF_VARIABLE, raising=False)
+    monkeypatch.setattr(control_groups, "find_group", lambda _: control_groups.Group(session, tmp_path, is_v1=False))
+    expect(control_groups.own_group() is None, "it is taken for ours, since it can be written")

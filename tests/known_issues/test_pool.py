@@ -10,8 +10,11 @@ from ebbtide.lab.workload.format import load
 from tests.autoscale.rig import Solver, Steered
 from tests.autoscale.test_dear_sharing import worst_stretch_where_fixed_is_on_time
 from tests.autoscale.test_real_cores import heavier_on_one_machine, never_moved
+from tests.known_issues.shown import Shown, expect
 from tests.scheduler.rig import SLOTS, Pool
+from tests.scheduler.test_admit_load import GAINING
 from tests.scheduler.test_quota import SEEDS_THAT_WAIT, resized, start_the_last_job_that_fits
+from tests.scheduler.test_sizes import Hosts
 
 
 @pytest.mark.xfail(reason="cores are never taken back from a running job", strict=True)
@@ -60,3 +63,23 @@ def test_the_simulated_bill_is_within_3_percent_of_that_measured_on_an_overloade
 @pytest.mark.parametrize("seed", SEEDS_THAT_WAIT)
 def test_the_last_job_that_fits_the_quota_starts_though_the_free_cores_are_in_small_fractions(seed):
     start_the_last_job_that_fits(seed)
+
+
+@pytest.mark.xfail(
+    reason="a job that shares keeps its room, and a new one needs whole cores", strict=True, raises=Shown
+)
+def test_admission_by_load_starts_a_second_job_as_large_as_the_host_beside_one_that_needs_little():
+    pool = Hosts([4], admit_by_load=True)
+    first = pool.start("first", 4)
+    first.share(1.1, **GAINING)
+    pool.until(lambda: first.need)
+    second = pool.submit("second", 4)
+    pool.run(600)
+    expect(second.size, "it waits for the first to end")
+
+
+@pytest.mark.xfail(reason="workers that make way may squeeze those that share cores", strict=True, raises=Shown)
+def test_a_job_that_shares_cores_keeps_its_room_when_another_starts_at_the_quota():
+    pool = start_the_last_job_that_fits(4)
+    fullest = max(cores / pool.slots_of(machine) for machine, cores in pool.planned().items())
+    expect(fullest < 1.05, f"its jobs need {fullest:.2f} times the cores of one machine")

@@ -1,6 +1,7 @@
 """Right jobs and requests that fail or are refused."""
 
 import subprocess
+import sys
 import tempfile
 import threading
 from unittest import mock
@@ -20,6 +21,7 @@ from ebbtide.store.trees import Entry
 from tests.known_issues.shown import Shown, expect
 from tests.launcher.rig import BIN, program_spec, run
 from tests.snapshot.test_outside_files import holding, replace
+from tests.snapshot.test_raced_position import CALLS, race
 
 PRINTS_ITS_MPI = """#include <mpi.h>
 #include <stdio.h>
@@ -111,3 +113,17 @@ def test_a_script_may_archive_the_folder_that_takes_its_own_output(shared_cluste
     done = subprocess.run(line, shell=True, cwd=tmp_path, stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
     assert not done.returncode or "log" in done.stderr, done.stderr
     expect(not done.returncode, done.stderr)
+
+
+@known("reads do not stop at the tracer, so one can move the position of a write that has been noted")
+async def test_a_program_may_read_a_descriptor_while_it_writes_through_it():
+    ending, _ = await race(CALLS[0], "os.read(f, 5)")
+    expect("has raced with a read" not in str(ending.error), "it has been stopped")
+    assert ending.status == 0, ending
+
+
+@known("such a rank has the old modules that the new client would import")
+def test_a_rank_that_an_earlier_release_began_can_use_the_client():
+    code = "import ebbtide; ebbtide.__all__.remove('run_for'); print(hasattr(ebbtide.Client, 'connect'))"
+    said = subprocess.check_output([sys.executable, "-c", code], text=True)  # such a rank is known by that missing name
+    expect(said == "True\n", "it gets only a refusal")

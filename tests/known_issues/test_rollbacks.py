@@ -12,6 +12,7 @@ from tests.control.world import World
 from tests.known_issues.shown import Shown, expect
 from tests.sim.test_copies import Story, tell  # noqa: F401
 from tests.sim.test_slow_store import coordinator_of
+from tests.sim.test_turns import Fleet
 from tests.sim.test_unsavable import reached, unsavable
 from tests.sim.world import World as Simulation
 
@@ -69,3 +70,22 @@ def test_a_cancelled_job_that_holds_a_socket_keeps_the_work_in_its_memory(tell):
     story.world.until(lambda: story.record.state == "cancelled", within_s=CANCEL_S)
     work = story.world.records.holder.core.jobs[story.job].work
     expect(work.restorable[0].iteration >= before, "it would resume from its last save")
+
+
+@known("links under about 3 MiB/s a worker look like a slow store")
+def test_jobs_that_only_their_own_links_slow_are_all_saved_in_thrice_the_time_of_a_save(monkeypatch):
+    many = Fleet(monkeypatch, 12, upload_s=40, is_shared=False)
+    many.world.run(120)
+    expect(all(map(many.times, many.jobs)), "some still wait for a turn at an idle store")
+
+
+@known("saves are rare while copies cover a job, and a copy outlasts the loss of only so many of its machines")
+def test_a_wave_that_takes_most_of_a_jobs_machines_costs_under_30_s_of_work(tell):  # noqa: F811
+    story = tell(workers=6, iterations=400, upload_s=1)
+    story.world.until(lambda: story.record and story.record.saved)
+    older_copy = story.await_copies(2).ref.iteration
+    story.world.run(30)
+    assert story.record.saved < older_copy
+    for machine in story.machines[1:]:
+        story.world.faults.crash_machine(machine)
+    expect(story.await_recovery() >= older_copy, "it has gone back to its last save")

@@ -264,7 +264,7 @@ def test_the_last_job_that_fits_the_quota_starts_among_jobs_that_share_and_then_
     start_the_last_job_that_fits(seed)
 
 
-def start_the_last_job_that_fits(seed: int) -> None:
+def start_the_last_job_that_fits(seed: int) -> Pool:
     draw = random.Random(seed)
     slots, quota = draw.choice([1, 1, 2, 2, 4, 8]), draw.randint(3, 10)
     pool, size = Pool(quota, slots=slots, seed=seed), draw.randint(1, max(1, quota * slots // 3))
@@ -288,6 +288,7 @@ def start_the_last_job_that_fits(seed: int) -> None:
     moves = sum(len(job.grants) for job in jobs)
     pool.run(100)
     assert sum(len(job.grants) for job in jobs) - moves <= 2 * len(jobs)
+    return pool
 
 
 @pytest.mark.parametrize("has_neighbour", [True, False])
