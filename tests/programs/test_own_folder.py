@@ -35,6 +35,29 @@ def test_a_fetch_into_another_folder_removes_nothing_that_an_earlier_one_has_bro
     assert texts(archive) == {"1": "first", "2": "second"} and len(os.listdir(archive)) == 2
 
 
+@pytest.mark.parametrize("state", ["completed", "failed"])
+def test_an_ended_job_that_is_only_fetched_elsewhere_leaves_nothing_in_its_folder(case, state):
+    (run := Run(case)).add("row\n")
+    run.state = state
+    run.bring("fetch", case.with_name("archive"))
+    assert os.listdir(case) == ["mesh"]
+    run.bring("fetch"), run.bring("fetch")
+    assert texts(case) == {"mesh": "mine", "table": "row\n"}
+
+
+def test_a_sync_finds_the_notes_that_have_left_while_it_began(case, monkeypatch):
+    run, opened_notes = Run(case), own_folder.opened_notes
+
+    def after_another_command(file):
+        monkeypatch.setattr(own_folder, "opened_notes", opened_notes)
+        own_folder.retire_unused_notes(run.status)
+        return opened_notes(file)
+
+    monkeypatch.setattr(own_folder, "opened_notes", after_another_command)
+    with own_folder.notes_for_sync(run.status, case, is_own=True) as (_, notes):
+        assert notes.heading.is_complete and os.listdir(case) == ["mesh"]
+
+
 def test_the_notes_serve_from_another_home_and_go_when_nothing_needs_them(case, change_home):
     (run := Run(case)).rank.write("1", b"first"), run.save("save")
     change_home()

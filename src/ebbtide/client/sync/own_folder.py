@@ -11,7 +11,8 @@ import stat
 import struct
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -75,6 +76,27 @@ def head_older_notes(job: api.JobStatus, root: Path, notes: Notes) -> None:
             home_file.write_bytes(msgspec.json.encode(identity))
 
 
+@contextmanager
+def notes_for_sync(job: api.JobStatus, root: Path, is_own: bool) -> Iterator[tuple[Path, Notes]]:
+    """Opens the notes on a folder, and gives their file too. Another command may move them to the home meanwhile."""
+    with ExitStack() as held:
+        file = notes_file(job, root) if is_own else notes_of_a_fetch(job, root)
+        try:
+            notes = held.enter_context(opened_notes(file))
+        except FileNotFoundError:
+            if not _has_moved_home(job, root, file, is_own):
+                raise
+        if _has_moved_home(job, root, file, is_own):
+            file.unlink(missing_ok=True)  # which the opening has just made anew
+            _remove_if_empty(root)
+            notes = held.enter_context(opened_notes(file := notes_at_home(job, root)))
+        yield file, notes
+
+
+def _has_moved_home(job: api.JobStatus, root: Path, file: Path, is_own: bool) -> bool:
+    return is_own and file != (at_home := notes_at_home(job, root)) and at_home.exists()
+
+
 def notes_file(job: api.JobStatus, root: Path) -> Path:
     """For a sync into the job's own folder."""
     at_home = notes_at_home(job, root)
@@ -120,6 +142,20 @@ def retire_notes(job: api.JobStatus, root: Path, file: Path, notes: Notes) -> No
         with suppress(OSError):
             disk.replace(at_home, notes.compacted())
         file.unlink()
+    _remove_if_empty(root)
+
+
+def retire_unused_notes(job: api.JobStatus) -> None:
+    """For an ended job whose owner has fetched it elsewhere. If no sync has touched its folder, nothing stays there."""
+    with suppress(OSError):
+        file = existing_notes_file(job, root := own_folder(job))
+        if file != notes_at_home(job, root) and file.exists() and is_own_folder(job, root):
+            with notes_for_sync(job, root, is_own=True) as (file, notes):
+                if not notes.by_name:
+                    retire_notes(job, root, file, notes)
+
+
+def _remove_if_empty(root: Path) -> None:
     with suppress(OSError):
         if _is_mine(folder := root / NOTES_FOLDER) and set(os.listdir(folder)) <= {_FOR_GIT}:
             (folder / _FOR_GIT).unlink(missing_ok=True)
