@@ -17,7 +17,7 @@ A listing gives each file a `History`, from the journal's records. It survives s
 
 | The job | The file is | If it has changed here too |
 | --- | --- | --- |
-| has emptied, removed, replaced or copied it, or written anywhere but at its end | rewritten | The job's version takes the name, as under `mpiexec`. A remark says so. |
+| has emptied, removed, replaced or copied it, or written anywhere but at its end | rewritten | The job's version takes the name, as under `mpiexec`. A remark says so. It is a clash if the job [began a missing file and then appended](bugs/header-if-missing-replaces-a-table.md). |
 | has written only at its end, by `O_APPEND` or by a seek past contents that it was given | appended | Its bytes are added. If the start differs, or its earlier bytes have been edited, that is a clash. |
 | has filled a new or empty file with neither `O_TRUNC` nor `O_APPEND` | filled | A clash. |
 

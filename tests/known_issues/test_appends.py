@@ -24,10 +24,19 @@ def append(table, row):
 
 
 @pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/header-if-missing-replaces-a-table.md")
-def test_runs_that_begin_a_table_only_if_it_is_missing_keep_their_rows_or_fail(table):
+def test_runs_that_begin_a_table_only_if_it_is_missing_are_joined(table):
     for run in (runs := [Run(table.parent), Run(table.parent)]):
         assert not run.rank.exists("new")
         run.rank.write("new", b"head\n"), run.add(f"{run.id}\n", name="new")
+    failures, rows = [run.complete().failures for run in runs], table.with_name("new").read_text().split()
+    expect(not any(failures) and rows == ["head", runs[0].id, runs[1].id], "it is a clash")
+
+
+@pytest.mark.xfail(strict=True, raises=Shown, reason="journal/bugs/header-if-missing-replaces-a-table.md")
+def test_runs_that_begin_a_missing_table_with_no_append_keep_their_rows_or_fail(table):
+    for run in (runs := [Run(table.parent), Run(table.parent)]):
+        assert not run.rank.exists("new")
+        run.rank.write("new", f"head\n{run.id}\n".encode())
     failures, rows = [run.complete().failures for run in runs], table.with_name("new").read_text().split()
     expect(any(failures) or runs[0].id in rows, "the first run's row has gone")
 
