@@ -58,7 +58,7 @@ def check_printed(record, name, life, text, where, least=None, most=None, only=(
 
 
 def folder_at_end(record, life):
-    mine = models.SHIPPED | (models.MEDDLED if any(e["job"] == life[0] for e in record.of("meddled")) else {})
+    mine = models.SHIPPED | (models.MEDDLED if was_meddled(record, life[0]) else {})
     kept = {f".ebbtide-kept/{life[0]}/{name}": mine.pop(name) for name in ("stale.txt", "notes.txt")}
     return without_shipped_notes(mine | record.model(life).files() | kept, life[0])
 
@@ -70,10 +70,26 @@ def without_shipped_notes(files, job):
     }
 
 
-def status_at_end(record, ran, status):
-    """A user's rewriting of notes.txt clashes with the program's append, and the command says so."""
-    has_clashed = "notes.txt has been written both here and in the job" in ran["err"]
-    return 74 if has_clashed and any(e["job"] == ran["job"] for e in record.of("meddled")) else status
+def was_meddled(record, job):
+    return any(e["job"] == job for e in record.of("meddled"))
+
+
+def has_clashed(record, ran):
+    """Whether the program's last append to notes.txt has come back to a folder whose user had rewritten that file."""
+    return was_meddled(record, ran["job"]) and ran["files"].get("notes.txt") != models.MEDDLED["notes.txt"]
+
+
+def status_of(record, ran):
+    """A script does not hear of status 74, since that stops it. Its log names it."""
+    logs = (e["err"] for e in record.of("script") if e["job"] == ran["job"])
+    return 74 if ran["code"] is None and any("has ended with status 74" in log for log in logs) else ran["code"]
+
+
+def has_run_to_its_end(record, ran, status):
+    if not was_meddled(record, ran["job"]):
+        return ran["code"] == status
+    own_end = rf"failed after .*: exit status {status}:" if status else "completed after"
+    return status_of(record, ran) == 74 and bool(re.search(own_end, ran["err"]))
 
 
 def was_overtaken(record, ran):
@@ -119,12 +135,14 @@ def check_scripts(record):
         out, err, code = e["repeat"]
         record.check("a repeated `batch` is the first", code == e["code"] or not out, lambda: f"{code} {err} {where}")
         life, status = (id, record.lives[id][0]), record.programs[id]["case"]["status"]
-        if re.search(rf"failed after .*: exit status {status}:", record.ran[id]["err"]) and not e["signalled"]:
+        if was_meddled(record, id):
+            record.check("a clash stops a script", not trace[1:], lambda: f"{trace} {where}")
+        elif re.search(rf"failed after .*: exit status {status}:", record.ran[id]["err"]) and not e["signalled"]:
             good = trace[1:] or was_overtaken(record, record.ran[id])
             record.check("a script goes on when its program fails", good, lambda: where)
         if trace[1:]:
             found, want = unedited(e["found"]), record.model(life).files()
-            good = trace[1:] == [str(status_at_end(record, record.ran[id], status))] and found.items() >= want.items()
+            good = trace[1:] == [str(status)] and found.items() >= want.items()
             record.check("a script goes on only with finished results", good, lambda: f"{trace} {where}")
         elif e["signalled"] and not record.faults_near(e["began"], e["at"], "controllers|down"):
             record.check(
@@ -160,11 +178,7 @@ def check_commands(record):
             )
             continue
         life = id, record.lives[id][0]
-        m, seen, ended = (
-            record.model(life),
-            record.seen[life],
-            ran["code"] == status_at_end(record, ran, case["status"]),
-        )
+        m, seen, ended = record.model(life), record.seen[life], has_run_to_its_end(record, ran, case["status"])
         cancelled = (
             any(a < ran["at"] for a, _, _ in record.effects(id, "cancel"))
             or record.awaited(id)
@@ -179,10 +193,19 @@ def check_commands(record):
             or (ran["code"] == 1 and cancelled)
             or (ran["code"] == 75 and limited)
             or (ran["code"] in (74, None) and was_overtaken(record, ran))
+            or (ran["code"] == 74 and has_clashed(record, ran) and (cancelled or limited))
             or (ran["code"] is None and (cancelled or limited))  # its script was stopped
             or -(ran["code"] or 0) in ran["signalled"],
             lambda: f"{where} {own[-4:]}",
         )
+        if has_clashed(record, ran):
+            is_cut_short = -(ran["code"] or 0) in ran["signalled"] or (ran["code"] is None and ran["signalled"])
+            is_named = "notes.txt has been written both here and in the job" in ran["err"]
+            record.check(
+                "a clash is named, and gives status 74",
+                (is_named and status_of(record, ran) == 74) or is_cut_short,
+                lambda: f"{where} {own[-4:]}",
+            )
         if ran["code"] == 75 and "was shut down" in ran["err"]:
             down = max(
                 (

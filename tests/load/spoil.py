@@ -23,10 +23,13 @@ def spoils(events):
     def old(e):
         return next(job for job in e["reply"] if job["state"] == "completed" and job["id"] not in deleted)
 
+    def went_on(e):
+        return e["kind"] == "script" and e["trace"][1:]
+
     completed = {
         e["job"] for e in filter(of("call", "status", lambda e: e["reply"].get("state") == "completed"), events)
     }
-    ran = of("ran", test=lambda e: e["code"] == 0 and "O 1 5 " in e["out"])
+    ran = of("ran", test=lambda e: e["code"] in (0, 74) and "O 1 5 " in e["out"])
     listed = of("call", "list", lambda e: e["status"] == 200 and e["who"] == "operator")
     edited = of("read", "log", lambda e: "\nC 0 " in e["value"] and e["job"] in completed)
     followed = of(
@@ -36,8 +39,9 @@ def spoils(events):
         ),
     )
     billed = of("call", "cost", lambda e: e["status"] == 200 and e["reply"]["markets"])
-    went_on = of("script", test=lambda e: e["trace"][1:])
     meddled = {e["job"] for e in events if e["kind"] == "meddled"}
+    clashed = of("ran", test=lambda e: e["job"] in meddled and e["code"] == 74)
+    stopped = of("script", test=lambda e: e["job"] in meddled and "status 74" in e["err"])
     fixed = of("call", "status", lambda e: e["reply"].get("policy") == "fixed")
     shipped = of("end", test=lambda e: e.get("environments"))
     commands, data, people = verdict.check_commands, verdict.check_data, verdict.check_people
@@ -54,7 +58,7 @@ def spoils(events):
         (
             commands,
             "an --own folder",
-            of("ran", test=lambda e: e["code"] == 0 and e["outside"]),
+            of("ran", test=lambda e: e["code"] in (0, 74) and e["outside"]),
             lambda e: e["outside"].popitem(),
         ),
         (commands, "marks rollbacks and gaps", followed, lambda e: e.update(out=without_a_line(e["out"]))),
@@ -70,6 +74,15 @@ def spoils(events):
             of("ran", test=lambda e: e["job"] in meddled and not e["given_up"]),
             lambda e: e["files"].pop("mine.txt"),
         ),
+        (commands, "a clash is named", clashed, lambda e: e.update(code=0)),
+        (commands, "the files that come back", clashed, lambda e: e["files"].pop("rank0/log.txt")),
+        (
+            commands,
+            "the files that come back",
+            of("ran", test=lambda e: e["code"] is None and e["job"] in meddled and "completed after" in e["err"]),
+            lambda e: e["files"].pop("rank0/log.txt"),
+        ),
+        (verdict.check_scripts, "a clash stops a script", stopped, lambda e: e["trace"].append("74")),
         (verdict.check_again, "the output across resumes", of("ran again"), lambda e: e.update(out=e["out"] * 2)),
         (verdict.check_scripts, "a script runs once", went_on, lambda e: e["trace"].append("begun")),
         (verdict.check_scripts, "only with finished results", went_on, lambda e: e["found"].pop("rank0/log.txt")),
