@@ -33,6 +33,7 @@ def show(kind): print(json.dumps([output.value for output in ebbtide.run(kind).o
 {guard}
 {main}
 """
+DRAW = "def see(*_): return int(random.random() < 2)\n"
 
 
 def run_script(folder, top, main="show(Job)", guard='if __name__ == "__main__":', words=("script.py",)):
@@ -154,10 +155,48 @@ def test_seeds_and_settings_that_a_main_block_makes_for_the_job_stop_it_by_name(
         ("def see(*_): return RATE + int(random.random())", "RATE = 1\nshow(Job)\nrandom.seed(1)"),
         ("def see(*_, rate=RATE): RATE = rate; return RATE", "RATE = 5; show(Job)"),
         ("PID = os.getpid()\ndef see(*_): return int(PID > 0)", "show(Job)"),
+        (f"{DRAW}def main(): show(Job); random.seed(1)", "main()"),
+        (DRAW, "if sys.argv[1:]: random.seed(1)\nshow(Job)"),
+        (DRAW, "random.seed(None); show(Job)"),
+        (DRAW, "random.seed(1); own = random.random(); show(Job)"),
+        (f"{DRAW}def fix(): random.seed(1)\nfix()", "fix(); show(Job)"),
+        ("fix = random.seed\ndef see(*_): fix(3); return int(random.random() < 2)", "random.seed(1); show(Job)"),
+        ("PID = os.getpid()\ndef see(*_): return int(PID > 0)\ndef main(): PID = 3; show(Job)", "main()"),
+        ("CONFIG = {'dt': 1}\ndef see(*_): return CONFIG['dt']", "CONFIG['out'] = 'a'; show(Job)"),
+        ("MEMO = {}\ndef see(*_): return MEMO.setdefault(1, 1)", "MEMO = {2: 2}; show(Job)"),
+        ("class Plot: size = 1\ndef see(*_): return np.zeros(1).size", "Plot.size = 5; show(Job)"),
+        ("BIG = 10**5000\ndef see(*_): return 1 + BIG % 2", "BIG = 10**5000; show(Job)"),
     ],
 )
 def test_a_main_block_may_make_seeds_and_settings_that_the_job_does_not_depend_on(tmp_path, top, main):
     assert seen(tmp_path, top, main) == [1, 1]
+
+
+def test_a_main_function_that_seeds_and_sets_from_its_arguments_stops_the_job_by_name(tmp_path):
+    top = """
+        def see(job, block): return RATE * np.random.rand()
+        def main(number):
+            global RATE
+            RATE = number
+            np.random.seed(number)
+            show(Job)
+    """
+    done = run_script(tmp_path, top, "main(int(sys.argv[1]))", words=["script.py", "77"])
+    assert "main block sets the seed of `numpy.random`, RATE," in done.stderr
+
+
+def test_a_setting_that_is_passed_or_that_only_the_caller_reads_stops_nothing(tmp_path):
+    top = """
+        class Other(ebbtide.Job):
+            gain = 1
+            def __init__(self, gain, rate=None): self.blocks, self.gain, self.rate = 1, gain, rate or RATE
+            def setup(self, block): return self.gain * self.rate
+            def step(self, block, state): return True
+            def title(self): return TITLE
+        TITLE = ""
+    """
+    main = "RATE, Other.gain, TITLE = 2, 3, 'a'; print(ebbtide.run(Other, Other.gain, RATE).states)"
+    assert seen(tmp_path, top, main) == [6]
 
 
 def test_a_main_block_may_use_whatever_the_job_uses(tmp_path):

@@ -14,7 +14,7 @@ from ebbtide.job import params as job_params
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.program import BESIDE_REAL_FILE, Program
-from ebbtide.job.main_block import MainBlock, plain_values
+from ebbtide.job.main_block import MainBlock, Setting, differing, plain_values
 from ebbtide.job.outcome import Outcome
 from ebbtide.job.process import fresh
 from ebbtide.job.targets import locate_class, package_root
@@ -41,9 +41,9 @@ def _run(kind: type[Job], args: tuple[Any, ...], params: dict[str, Any], limit: 
     job_params.pack(params)  # which refuses whatever `submit` would
     encoded = values.dumps(params)
     main_block = MainBlock(kind)
-    settings = plain_values(main_block.settings())
+    settings = plain_values(main_block.settings(params))
     blocks, imported = fresh.call(partial(_try_build, start, encoded, list(settings)), Path(start.folder))
-    _refuse_lost(main_block.lost_seeds() + [name for name, value in imported.items() if value != settings[name]])
+    _refuse_lost(main_block.lost_seeds() + differing(settings, imported))
     with LocalRanks(blocks) as ranks:
         ranks.start_in_place(start, encoded)
         ranks.setup()
@@ -99,8 +99,8 @@ def start_order(kind: type[Job]) -> StartInPlace:
     return StartInPlace(str(file.parent), f"{file.name}:{name}", os.getcwd(), beside)
 
 
-def _try_build(start: StartInPlace, params: bytes, settings: list[str]) -> tuple[int, dict[str, str]]:
-    """The number of blocks, and the values that a block has for these names."""
+def _try_build(start: StartInPlace, params: bytes, settings: list[Setting]) -> tuple[int, dict[Setting, object]]:
+    """The number of blocks, and the values that a block has for these settings."""
     program = Program(start.folder, start.entry, start.import_folders).enter()
     os.chdir(start.working_folder)
     return program.build(values.loads(params)).blocks, plain_values(settings)
