@@ -199,6 +199,11 @@ def test_a_setting_that_is_passed_or_that_only_the_caller_reads_stops_nothing(tm
     assert seen(tmp_path, top, main) == [6]
 
 
+def test_a_script_runs_its_job_under_the_debugger(tmp_path):
+    words = ["-m", "pdb", "-c", "continue", "-c", "quit", "script.py"]
+    assert "[1, 1]" in run_script(tmp_path, "def see(*_): return RATE", words=words).stdout
+
+
 def test_a_main_block_may_use_whatever_the_job_uses(tmp_path):
     top = """
         class Doubler:

@@ -25,7 +25,8 @@ def locate_class(kind: type) -> tuple[Path, str, str]:
     name = kind.__name__ if kind.__name__ in names else names[0]
     if kind.__module__ == "__main__" and is_set_in_main_block(file, name):
         raise JobError(f"{name} is set in the main block of {file}, which blocks do not run; move it above that")
-    return file, module.__spec__.name if module.__spec__ else "", name
+    spec = getattr(module, "__spec__", None)  # a script has none at all under `python -m pdb`
+    return file, spec.name if spec else "", name
 
 
 def package_root(file: Path, module: str) -> Path | None:
