@@ -93,6 +93,7 @@ def test_one_command_resumes_a_chain_of_jobs(monkeypatch):
         elif "first" not in resumed:
             raise manage.RefusedError(409, "resume that first")
         resumed.append(job)
+        return SimpleNamespace(state="queued")
 
     monkeypatch.setattr(manage, "_print_state", lambda _: None)
     manage.resume.callback.__wrapped__(SimpleNamespace(resume=resume), ("first", "second"), False, False)
