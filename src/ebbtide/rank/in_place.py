@@ -8,18 +8,20 @@ import operator
 import os
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from ebbtide.job import params as job_params
 from ebbtide.job import values
 from ebbtide.job.api import Job, JobError
 from ebbtide.job.loading.program import BESIDE_REAL_FILE, Program
-from ebbtide.job.main_block import MainBlock, Setting, differing, plain_values
 from ebbtide.job.outcome import Outcome
 from ebbtide.job.process import fresh
 from ebbtide.job.targets import locate_class, package_root
 from ebbtide.rank.local import LocalRanks
 from ebbtide.rank.messages import StartInPlace
+
+if TYPE_CHECKING:
+    from ebbtide.job.main_block import Setting
 
 
 def run(kind: type[Job], /, *args: Any, **params: Any) -> Outcome:
@@ -40,6 +42,9 @@ def _run(kind: type[Job], args: tuple[Any, ...], params: dict[str, Any], limit: 
     params = _by_name(kind, args, params)
     job_params.pack(params)  # which refuses whatever `submit` would
     encoded = values.dumps(params)
+    # Not at the top: a rank that an earlier release suspended may load this module, beside its older ones.
+    from ebbtide.job.main_block import MainBlock, differing, plain_values
+
     main_block = MainBlock(kind)
     settings = plain_values(main_block.settings(params))
     blocks, imported = fresh.call(partial(_try_build, start, encoded, list(settings)), Path(start.folder))
@@ -99,8 +104,10 @@ def start_order(kind: type[Job]) -> StartInPlace:
     return StartInPlace(str(file.parent), f"{file.name}:{name}", os.getcwd(), beside)
 
 
-def _try_build(start: StartInPlace, params: bytes, settings: list[Setting]) -> tuple[int, dict[Setting, object]]:
+def _try_build(start: StartInPlace, params: bytes, settings: "list[Setting]") -> "tuple[int, dict[Setting, object]]":
     """The number of blocks, and the values that a block has for these settings."""
+    from ebbtide.job.main_block import plain_values
+
     program = Program(start.folder, start.entry, start.import_folders).enter()
     os.chdir(start.working_folder)
     return program.build(values.loads(params)).blocks, plain_values(settings)
